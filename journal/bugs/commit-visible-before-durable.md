@@ -49,3 +49,10 @@ an update or a deletion, so the new test asks that it get no answer until the co
 Reads of protected and declared tables stop while a synchronous standby is down, and under load each can wait for one
 flush. With nothing to wait for, the look takes 0.06 ms for each statement, and the locks 0.07 ms for each commit. Each
 is the mean of 2,000 calls from `pgbench` on a busy machine, less an empty query.
+
+## Streams are refused
+Under a ticket, `stream` and `COPY ... TO` now raise before their first row, and name a named cursor as the remedy. Its
+`DECLARE` takes the snapshot and leaves the connection free, so the wait comes before any row. `COPY ... FROM` gives out
+nothing, and still waits at its end. The server's answer tells the two apart, so no SQL is parsed.
+`test_no_row_is_handed_out_while_the_wait_for_its_commit_cannot_run` in `tables.py` failed before. The older test demanded
+that both run and wait at their end, and now has the named cursor and `COPY ... FROM` in their place. It costs nothing.

@@ -8,7 +8,7 @@ They also keep a result back until no crash or failover can take away a row that
 import functools
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NoReturn
 from weakref import WeakSet
 
 import psycopg
@@ -64,14 +64,19 @@ def _after_call(connection: psycopg.Connection[Any], result: Any) -> Any:
     return result
 
 
-def _after_stream(connection: psycopg.Connection[Any], rows: Any) -> Iterator[Any]:
-    yield from rows
-    await_durable(connection)
+def _refuse_stream(connection: psycopg.Connection[Any], rows: Any) -> NoReturn:
+    """The connection is busy until the last row, so the wait could come only after them all."""
+    raise ValueError(
+        "under a ticket, stream() and COPY TO could give a row that a failover then takes away;"
+        " use execute(), or a named cursor for a large result"
+    )
 
 
 @contextmanager
 def _after_copy(connection: psycopg.Connection[Any], block: Any) -> Iterator[Any]:
     with block as copy:
+        if copy.cursor.pgresult.status != psycopg.pq.ExecStatus.COPY_IN:
+            _refuse_stream(connection, copy)
         yield copy
     await_durable(connection)
 
@@ -92,7 +97,7 @@ def _asking_first(send: Callable[..., Any], wait: Callable[..., Any]) -> Callabl
 _WAITS: dict[str, Callable[..., Any]] = {
     "execute": _after_call,
     "executemany": _after_call,
-    "stream": _after_stream,
+    "stream": _refuse_stream,
     "copy": _after_copy,
 }
 for _kind in (psycopg.Cursor, psycopg.ServerCursor):

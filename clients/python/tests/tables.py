@@ -118,14 +118,18 @@ class Tables(unittest.TestCase):
         self.assert_writes_alike(INSERT, [5, "new", 1, OTHER])
 
     def test_a_transactions_own_query_waits_for_a_commit_that_is_not_durable(self) -> None:
-        def copy_out() -> None:
-            with self.connection.cursor().copy("COPY sent TO STDOUT") as copy:
-                list(copy)
+        def copy_in() -> None:
+            with self.connection.cursor().copy("COPY sent FROM STDIN") as copy:
+                copy.write_row([2])
+
+        def in_batches() -> None:
+            with self.connection.cursor("named") as cursor:
+                cursor.execute("TABLE sent")
 
         ways: tuple[Callable[[], object], ...] = (
             lambda: self.connection.execute("TABLE sent"),
-            lambda: list(self.connection.cursor().stream("TABLE sent")),
-            copy_out,
+            in_batches,
+            copy_in,
             lambda: self.connection.execute("INSERT INTO sent VALUES (1)"),
         )
         admin.execute("CREATE TABLE public.sent (id int PRIMARY KEY)")
@@ -143,6 +147,28 @@ class Tables(unittest.TestCase):
                         way()
                         self.fail("it did not wait")
         self.assertEqual(len(entered), len(ways))
+
+    def test_no_row_is_handed_out_while_the_wait_for_its_commit_cannot_run(self) -> None:
+        seen: list[object] = []
+
+        def copy_out() -> None:
+            with self.connection.cursor().copy("COPY (SELECT 1) TO STDOUT") as copy:
+                seen.extend(copy)
+
+        def stream() -> None:
+            seen.extend(self.connection.cursor().stream("SELECT 1"))
+
+        for way in copy_out, stream:
+            with self.subTest(way.__name__), self.assertRaisesRegex(ValueError, "named cursor"):
+                with self.database.transaction(LIVE):
+                    way()
+        self.assertEqual(seen, [])
+        with self.database.transaction(LIVE), self.connection.cursor("named") as cursor:
+            self.assertEqual(list(cursor.execute("SELECT 1")), [(1,)])
+        with self.connection.transaction():
+            copy_out()
+            stream()
+        self.assertEqual(len(seen), 2)
 
     def test_paging_gives_every_live_row(self) -> None:
         page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"

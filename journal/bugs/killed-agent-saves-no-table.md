@@ -58,3 +58,11 @@ this. Such an agent has one more thread, and writes each feed twice. Not timed.
 An agent with no lasting home still needs `--evidence-dir`. Hosts hear of a revoke only after its acceptance, so no design
 lets their tables show every accepted one. They could show every one that they have reported, and
 `SavedTableIT.aRevokeIsSavedByTheTimeItIsReported` is expected to fail until they do.
+
+## No home, no start
+
+An agent that could not write its state directory used to keep only the copy in memory, and say nothing. It is now
+refused at its start, with `--evidence-dir` as the remedy, and that fallback is deleted. A check for tmpfs was written and
+taken out: a container's writable home ends with the container on any file system, so the check would have found few of the
+homes that do not last. `SavedTableIT.anAgentWithNoHomeDoesNotStartUntilItIsGivenADisk` failed before. The cost is three
+looks at a directory, which were made before too.

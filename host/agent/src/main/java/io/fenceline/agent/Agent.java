@@ -44,6 +44,7 @@ public final class Agent implements AutoCloseable {
   private long failedNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS);
 
   private Agent(AgentOptions options) throws IOException {
+    EvidencePlaces.requireLasting(options);
     this.options = options;
     recovery = new FdRecovery(HostDirectory.find(options.directory()));
     credential = new CredentialKeeper(options.credential());

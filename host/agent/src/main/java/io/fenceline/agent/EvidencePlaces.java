@@ -3,6 +3,7 @@ package io.fenceline.agent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,19 +12,25 @@ import java.util.List;
 final class EvidencePlaces {
   private EvidencePlaces() {}
 
-  /** The user's state directory, which outlasts a reboot, if that can be written. */
-  static Path usual(Path hostDirectory, String host) {
-    Path wanted = inStateHome(hostDirectory, host);
-    Path existing = wanted;
+  /**
+   * Refuses a default place that cannot be written. After a reboot, the table there may be all that
+   * is left of a revoke.
+   */
+  static void requireLasting(AgentOptions options) throws IOException {
+    Path evidence = options.evidence();
+    if (evidence == null || !isUsual(options)) {
+      return;
+    }
+    Path existing = evidence;
     while (existing != null && !Files.exists(existing)) {
       existing = existing.getParent();
     }
-    boolean usable =
-        wanted.isAbsolute()
-            && existing != null
-            && Files.isDirectory(existing)
-            && Files.isWritable(existing);
-    return usable ? wanted : hostDirectory;
+    if (existing == null || !Files.isDirectory(existing) || !Files.isWritable(existing)) {
+      throw new IOException(
+          "the agent must keep its table through a reboot, and this user cannot write "
+              + evidence.getParent()
+              + "; name a directory on a disk with --evidence-dir, or AgentOptions.withEvidence");
+    }
   }
 
   /** The host directory gets a copy too, since a container's home may end with the container. */
@@ -32,13 +39,18 @@ final class EvidencePlaces {
     if (evidence == null) {
       return List.of();
     }
-    return evidence.equals(inStateHome(options.directory(), options.credential().name()))
-        ? List.of(options.directory(), evidence)
-        : List.of(evidence);
+    return isUsual(options) ? List.of(options.directory(), evidence) : List.of(evidence);
   }
 
-  /** Hosts may share a home, and their host directories usually have the same path. */
-  private static Path inStateHome(Path hostDirectory, String host) {
+  private static boolean isUsual(AgentOptions options) {
+    return usual(options.directory(), options.credential().name()).equals(options.evidence());
+  }
+
+  /**
+   * In the user's state directory. Hosts may share a home, and their host directories usually have
+   * the same path.
+   */
+  static Path usual(Path hostDirectory, String host) {
     Path named = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
     Path home =
         named.isAbsolute() ? named : Path.of(System.getProperty("user.home"), ".local", "state");

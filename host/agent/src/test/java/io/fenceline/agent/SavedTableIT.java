@@ -2,6 +2,7 @@ package io.fenceline.agent;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.TicketTags;
 import io.fenceline.harness.KnownBug;
@@ -48,6 +49,22 @@ class SavedTableIT extends OnLiveHost {
         .as("where the table is kept")
         .isNotNull()
         .isNotEqualTo(host.directory);
+  }
+
+  @Test
+  void anAgentWithNoHomeDoesNotStartUntilItIsGivenADisk() throws IOException {
+    host.agent().halt();
+    String home = System.getProperty("user.home");
+    System.setProperty("user.home", Files.createFile(scratch.resolve("no-home")).toString());
+    try {
+      var options =
+          AgentOptions.of(host.directory, host.options().logs(), host.options().credential());
+
+      assertThatThrownBy(() -> Agent.start(options).close()).hasMessageContaining("--evidence-dir");
+      Agent.start(options.withEvidence(scratch)).close();
+    } finally {
+      System.setProperty("user.home", home);
+    }
   }
 
   @Test

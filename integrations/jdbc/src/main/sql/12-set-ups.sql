@@ -14,6 +14,8 @@ BEGIN
   LOOP
     EXECUTE format('ALTER ROLE %s SET %s', component, setting);
   END LOOP;
+  -- A managed server's administrator may have these settings, but not the catalog.
+  PERFORM fenceline_guard.watch_enabling() WHERE current_setting('is_superuser')::boolean;
   PERFORM fenceline_guard.protect(stored) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
   WHERE shown IS NOT NULL AND NOT relforcerowsecurity AND fenceline_guard.is_owned_by_component(stored);
 END $$;

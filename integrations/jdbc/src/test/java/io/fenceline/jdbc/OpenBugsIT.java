@@ -52,7 +52,13 @@ class OpenBugsIT extends Patients {
   @KnownBug(
       name = "enable-on-stored-name-leaves-no-trace",
       failsWith = "what a role with no policy reads")
-  void rowSecurityWithNoPolicyIsEnforcedOrRefusedUnderTheStoredName() throws Exception {
+  void rowSecurityWithNoPolicyIsEnforcedOrRefusedAfterAnOwnersRestore() throws Exception {
+    // The dump that an owner can restore has no event trigger.
+    create(
+        """
+        ALTER EXTENSION plpgsql DROP EVENT TRIGGER fenceline_refuse_enabling; ALTER EXTENSION plpgsql DROP FUNCTION fenceline_refuse_enabling;
+        DROP FUNCTION fenceline_refuse_enabling CASCADE
+        """);
     create("ALTER TABLE t_stored ENABLE ROW LEVEL SECURITY");
     List<String> read = new ArrayList<>();
     var unused = catchThrowable(() -> read.addAll(run("TABLE t")));

@@ -113,6 +113,35 @@ class SetUpIT extends Patients {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t_stored ENABLE ROW LEVEL SECURITY",
+        "alter table only \"s\".\"t_stored\" add note text, enable /* all */ row\nlevel security",
+        "DO $$ BEGIN EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL' || ' SECURITY', 't' || '_stored'); END $$",
+        "CREATE POLICY few ON t_stored AS RESTRICTIVE USING (id > 1); ALTER TABLE t_stored ENABLE ROW LEVEL SECURITY",
+        "SET LOCAL session_replication_role = replica; ALTER TABLE t_stored ENABLE ROW LEVEL SECURITY"
+      })
+  void anEnableThatWouldHideNothingIsRefused(String enable) throws Exception {
+    run("INSERT INTO t VALUES (2, 'live', $BOB)");
+    assertThatThrownBy(() -> create(enable)).hasMessageContainingAll("t_stored", "begin_migration");
+    assertThat(run("SELECT id FROM t")).containsExactly("2");
+
+    create("SELECT fenceline_guard.begin_migration(); ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    assertThat(run("SELECT id FROM t")).isEmpty();
+  }
+
+  @Test
+  void anotherTablesEnableOrAMentionOfOneIsNotRefused() throws Exception {
+    create(
+        """
+        CREATE TABLE other (id int); ALTER TABLE other ENABLE ROW LEVEL SECURITY;
+        -- ALTER TABLE t_stored ENABLE ROW LEVEL SECURITY
+        ALTER TABLE t_stored SET (fillfactor = 90)\
+        """);
+    assertThat(run("INSERT INTO t VALUES (2, 'live', $BOB) RETURNING id")).containsExactly("2");
+  }
+
   @Test
   void theDriverFindsTheKeysUnderTheTablesOwnName() throws Exception {
     var keys = connection.getMetaData().getPrimaryKeys(null, "s", "t");

@@ -23,6 +23,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [crowds-and-locks](crowds-and-locks.md): The guard's own threads never wait behind its workers.
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
 - [recovery](recovery.md): A log is recovered without ending its grants. Keeping the cluster's id lost data.
+- [what-no-default-closes](what-no-default-closes.md): Twelve bugs that no design ends, the two refusals that narrow them, and the attempts to break their arguments.
 
 ## The replicated log
 

@@ -141,7 +141,7 @@ those of a734c9eb, which had passed. Only the README's known issues, the page on
 That took out tested mends of Spring's plain tasks and streams, the clocks, the census, recovery, Keycloak, Consents and
 key files, and the expected failures of the last finds. Five of the bugs that they mend are regressions in a734c9eb, and
 three of those lose data. To bring them back, restore every path but this journal from 37e5870b, mend `ClientsIT`,
-and run the CI.
+and run the CI. That was done first thing for 0.6.0.
 
 ## Full runs of the CI
 

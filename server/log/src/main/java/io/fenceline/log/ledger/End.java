@@ -14,6 +14,7 @@ import java.util.Comparator;
 @SuppressWarnings("ArrayRecordComponent") // Compared only by its place.
 record End(long micros, int grant, int app, int liveAt, byte[] stored) {
   private static final byte[] NOTHING = {};
+  private static final int BYTES_BESIDE_THE_ROW = 80;
 
   static final Comparator<End> ORDER =
       (one, other) ->
@@ -52,6 +53,11 @@ record End(long micros, int grant, int app, int liveAt, byte[] stored) {
   static boolean isOf(Ending ending, GrantRow grant) {
     return grant.getEndsMicros() == ending.getEndsMicros()
         && grant.getNumber() == ending.getGrant();
+  }
+
+  /** What it takes of the heap. Its patient and scope may have thousands of bytes. */
+  int bytes() {
+    return BYTES_BESIDE_THE_ROW + stored.length;
   }
 
   boolean hasRow() {

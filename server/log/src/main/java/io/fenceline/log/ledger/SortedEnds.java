@@ -18,9 +18,14 @@ final class SortedEnds {
 
   private final NavigableMap<End, List<End>> lists = new TreeMap<>(End.ORDER);
   private int size;
+  private long bytes;
 
   int size() {
     return size;
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   boolean isEmpty() {
@@ -41,8 +46,9 @@ final class SortedEnds {
     List<End> list =
         entry != null ? entry.getValue() : lists.computeIfAbsent(End.FIRST, _ -> new ArrayList<>());
     int at = Collections.binarySearch(list, end, End.ORDER);
+    bytes += end.bytes();
     if (at >= 0) {
-      list.set(at, end);
+      bytes -= list.set(at, end).bytes();
       return;
     }
     list.add(-at - 1, end);
@@ -61,7 +67,7 @@ final class SortedEnds {
     }
     int at = Collections.binarySearch(entry.getValue(), end, End.ORDER);
     if (at >= 0) {
-      entry.getValue().remove(at);
+      bytes -= entry.getValue().remove(at).bytes();
       size--;
     }
     if (entry.getValue().isEmpty()) {

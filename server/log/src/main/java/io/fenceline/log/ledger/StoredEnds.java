@@ -19,9 +19,6 @@ final class StoredEnds {
   private static final int READ_AT_ONCE = 5_000;
   private static final long AHEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-  /** An end takes about 120 bytes, and all together may take an eighth of the heap. */
-  private static final long MOST = Runtime.getRuntime().maxMemory() / 1_000;
-
   private record Change(End end, boolean stored) {}
 
   /** The ends from the bound on. They may or may not show the changes since the read began. */
@@ -29,6 +26,7 @@ final class StoredEnds {
 
   private final Rows rows;
   private final Executor readers;
+  private final long mostBytes;
   private final SortedEnds early = new SortedEnds();
   private final List<Change> changes = new ArrayList<>();
   private long commits;
@@ -37,6 +35,12 @@ final class StoredEnds {
   private @Nullable Reading reading;
 
   StoredEnds(Rows rows, Executor readers) {
+    this(rows, readers, Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  /** It keeps no more than that, and a few reads' worth. */
+  StoredEnds(Rows rows, Executor readers, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.rows = rows;
     this.readers = readers;
   }
@@ -44,11 +48,21 @@ final class StoredEnds {
   void put(End end) {
     rows.add(new Store.Put(end.key(), end.stored()));
     change(end, true);
-    if (early.size() > 2 * READ_AT_ONCE
-        && (early.size() > MOST || early.last().micros() > wantedUntilMicros)) {
-      moveBound(early.last());
-      early.remove(bound);
+    if (hasSpare() && early.last().micros() > wantedUntilMicros) {
+      dropLast();
     }
+    while (hasSpare() && early.bytes() > mostBytes) {
+      dropLast();
+    }
+  }
+
+  private boolean hasSpare() {
+    return early.size() > 2 * READ_AT_ONCE;
+  }
+
+  private void dropLast() {
+    moveBound(early.last());
+    early.remove(bound);
   }
 
   void delete(End end) {
@@ -94,7 +108,8 @@ final class StoredEnds {
       last.since().forEach(this::note);
     }
     boolean wanted =
-        early.size() < READ_AT_ONCE || (bound.micros() <= wantedUntilMicros && early.size() < MOST);
+        early.size() < READ_AT_ONCE
+            || (bound.micros() <= wantedUntilMicros && early.bytes() < mostBytes);
     if (reading == null && wanted && bound.isBefore(End.LAST)) {
       End from = bound;
       reading =

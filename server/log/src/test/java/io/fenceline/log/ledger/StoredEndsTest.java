@@ -84,6 +84,25 @@ class StoredEndsTest {
     assertThat(store.reads).doesNotContain(Rows.END_DATE);
   }
 
+  @Test
+  void longScopesTakeNoMoreMemoryThanShortOnes() {
+    StoredEnds few = new StoredEnds(rows, Runnable::run, 15_000 * 4_000L);
+    few.first();
+    few.readAhead(HOUR_MICROS);
+    for (int grant = 0; grant < 40_000; grant++) {
+      var ending = Ending.newBuilder().setEndsMicros(HOUR_MICROS).setGrant(grant);
+      ending.getTargetBuilder().setScope("s".repeat(4_000));
+      few.put(End.of(ending.build(), ending.build().toByteArray()));
+    }
+    rows.commit();
+    for (int i = 0; i < 20; i++) {
+      few.readAhead(HOUR_MICROS);
+    }
+
+    assertThat(few.inMemory()).as("the limit's worth, and one read").isBetween(10_000, 20_000);
+    assertThat(few.between(End.place(HOUR_MICROS, 39_000), End.LAST, 5_000)).hasSize(1_000);
+  }
+
   private void put(long micros, int grant) {
     Ending ending = Ending.newBuilder().setEndsMicros(micros).setGrant(grant).build();
     End end = End.of(ending, ending.toByteArray());

@@ -42,14 +42,14 @@ public final class Knocks {
   /** TCP's own retries would come too late for a lease. */
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
 
-  private static final int MOST_WAITING = 20_000;
-
+  private final int mostWaiting;
   private final ChannelHandler otherwise;
   private final Set<Channel> waiting = Collections.synchronizedSet(new LinkedHashSet<>());
   private final AtomicInteger outside = new AtomicInteger();
 
   /** Takes what sets up a connection that is no knock. */
-  public Knocks(ChannelHandler otherwise) {
+  public Knocks(ChannelHandler otherwise, int mostWaiting) {
+    this.mostWaiting = mostWaiting;
     this.otherwise = otherwise;
   }
 
@@ -129,7 +129,7 @@ public final class Knocks {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
       timeout = closeLater(context);
-      if (outside.incrementAndGet() > MOST_WAITING) {
+      if (outside.incrementAndGet() > mostWaiting) {
         context.close();
       }
     }

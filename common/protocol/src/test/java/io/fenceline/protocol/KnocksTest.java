@@ -29,7 +29,8 @@ class KnocksTest {
             protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
               passedOn.add(bytes.toString(StandardCharsets.UTF_8));
             }
-          });
+          },
+          100);
   private final InetSocketAddress node =
       (InetSocketAddress)
           AgentLink.server(threads)

@@ -3,9 +3,11 @@ package io.fenceline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.base.Addresses;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Targets;
 import java.net.http.HttpClient;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,6 +40,25 @@ class LeakedConnectionsIT {
 
       assertThat(open).isBetween(FILES / 4L, FILES / 2L);
       assertThat(http.send("POST", "/v1/compactions", "").status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void soDoThoseToTheAgentsPort(@TempDir Path directory) throws Exception {
+    try (Cluster cluster = new Cluster(directory, 1)) {
+      cluster.closing(
+          NodeProcess.start(cluster.files.configFile("n1"), "1g", "prlimit", "--nofile=" + FILES));
+      FencelineClient client = cluster.client(cluster.files.profile().withPatience(Cluster.START));
+      client.revoke(Targets.patient("before")).await();
+      Http http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_1_1);
+
+      var agents = Addresses.resolve(cluster.files.configs().getFirst().agentListen());
+      for (int i = 0; i < 2 * FILES; i++) {
+        cluster.closing(SocketChannel.open(agents));
+      }
+
+      assertThat(http.send("POST", "/v1/compactions", "").status()).isEqualTo(200);
+      client.revoke(Targets.patient("after")).await();
     }
   }
 

@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Addresses;
 import io.fenceline.log.HostAdmission.Verdict;
@@ -56,7 +57,8 @@ import org.slf4j.LoggerFactory;
 final class AgentServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
   private static final int MAX_MESSAGE_BYTES = 2 << 20;
-  private static final int MAX_CONNECTIONS = 20_000;
+  private static final int MAX_CONNECTIONS = Math.min(20_000, OpenFiles.LINKS);
+  private static final int MAX_KNOCKS = Math.min(20_000, OpenFiles.KNOCKS);
 
   /** So each thread takes up to 500 hosts a second whose feeders have failed, and fewer if busy. */
   private static final int WELCOMES_PER_THREAD = 25;
@@ -85,6 +87,7 @@ final class AgentServer implements AutoCloseable {
           "log-agents", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
   private final Map<EventExecutor, ReportBatch> batches = new HashMap<>();
   private final AtomicInteger connections = new AtomicInteger();
+  private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
   private final HostAdmission admission;
   private final Listener listener;
   private final Map<FromAgent.KindCase, Counter> messages = new EnumMap<>(FromAgent.KindCase.class);
@@ -111,11 +114,13 @@ final class AgentServer implements AutoCloseable {
                 Tls.server(credential),
                 FromAgent.getDefaultInstance(),
                 MAX_MESSAGE_BYTES,
-                Connection::new));
+                Connection::new),
+            MAX_KNOCKS);
     ChannelFuture bound =
         AgentLink.server(threads)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 19, 1 << 20))
+            .handler(new AcceptLimit(MAX_CONNECTIONS + MAX_KNOCKS))
             .childHandler(knocks.door())
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();
@@ -178,6 +183,11 @@ final class AgentServer implements AutoCloseable {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       if (connections.incrementAndGet() > MAX_CONNECTIONS) {
+        if (warnings.tryAcquire()) {
+          LOG.warn(
+              "Turning hosts away, since {} links are open. Add feeders, or raise the limit on open files if it is below 65536.",
+              MAX_CONNECTIONS);
+        }
         var _ = context.close();
       }
     }

@@ -92,6 +92,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   /** Starts a node. It answers once its start gate has opened and it knows a leader. */
   public static LogNode start(LogOptions options) throws IOException {
+    OpenFiles.requireEnough();
     Closer parts = Closer.create();
     try {
       return new LogNode(options, parts);

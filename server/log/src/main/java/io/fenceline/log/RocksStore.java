@@ -62,7 +62,7 @@ final class RocksStore implements Store, AutoCloseable {
           .setTargetFileSizeBase(16L << 20)
           .setMaxBackgroundJobs(4)
           // With any limit, a table's index and filter are read at its first use, not at the start.
-          .setMaxOpenFiles(1 << 16)
+          .setMaxOpenFiles(OpenFiles.LEDGER_TABLES)
           .setSkipStatsUpdateOnDbOpen(true)
           // Each snapshot copies the manifest, and each start reads it.
           .setMaxManifestFileSize(4L << 20)

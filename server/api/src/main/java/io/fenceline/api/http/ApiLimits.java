@@ -1,7 +1,6 @@
 package io.fenceline.api.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import io.fenceline.log.OpenFiles;
 import java.time.Duration;
 
 /**
@@ -22,10 +21,6 @@ public record ApiLimits(long heapBytes, Duration idle) {
   /** An HTTP request's objects in the library and here, without its headers and body. */
   static final int REQUEST_BYTES = 4 << 10;
 
-  private static final long MAX_FILES =
-      ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-          .getMaxFileDescriptorCount();
-
   /** Open calls, and replies that have not left. */
   public long callBytes() {
     return heapBytes / 4;
@@ -41,11 +36,9 @@ public record ApiLimits(long heapBytes, Duration idle) {
     return heapBytes / 16 / EVENT_LOOPS;
   }
 
-  /**
-   * Each has buffers for TLS and HTTP, mostly outside the heap. Each is also an open file, and a
-   * node stops if its log cannot open one, so callers get half of those at most.
-   */
+  /** Each has buffers for TLS and HTTP, mostly outside the heap, and is an open file. */
   int connectionsPerLoop() {
-    return Math.clamp(Math.min(heapBytes / (128 << 10), MAX_FILES / 2) / EVENT_LOOPS, 16, 4_096);
+    return Math.clamp(
+        Math.min(heapBytes / (128 << 10), OpenFiles.CALLERS) / EVENT_LOOPS, 16, 4_096);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,7 +17,10 @@ class FeederCommandTest {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     HttpServer server =
         HttpServer.create(
-            new InetSocketAddress(loopback, 0), 0, "/metrics", FeederCommand.page(() -> "up 1\n"));
+            new InetSocketAddress(loopback, FreePorts.one()),
+            0,
+            "/metrics",
+            FeederCommand.page(() -> "up 1\n"));
     server.start();
     try (Socket socket = new Socket(loopback, server.getAddress().getPort())) {
       socket.setSoTimeout(30_000);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.receipt.Checkpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -41,7 +42,7 @@ class WitnessClientTest {
     Queue<String> answers = new ArrayDeque<>(List.of(script.split(",", -1)));
     HttpServer witness =
         HttpServer.create(
-            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), FreePorts.one()),
             0,
             WitnessServer.PATH,
             exchange -> {

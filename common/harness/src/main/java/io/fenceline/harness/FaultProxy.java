@@ -55,7 +55,7 @@ public final class FaultProxy implements AutoCloseable {
             return nanosPerByte;
           }
         };
-    proxy = new TcpProxy(THREADS, 0, path, path, target, Filter::new);
+    proxy = new TcpProxy(THREADS, FreePorts.one(), path, path, target, Filter::new);
   }
 
   public int port() {

@@ -24,7 +24,7 @@ class FaultProxyTest {
 
   @BeforeEach
   void open() throws IOException {
-    server = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
+    server = new ServerSocket(FreePorts.one(), 5, InetAddress.getLoopbackAddress());
     server.setSoTimeout(PATIENT_MILLIS);
     proxy = new FaultProxy(server.getLocalPort());
     connect();

@@ -1,5 +1,6 @@
 package io.fenceline.harness;
 
+import static io.fenceline.harness.TestSources.HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,8 +14,6 @@ import org.junit.jupiter.api.Test;
 
 /** The README's known issues and the tests that are expected to fail are the same list. */
 class KnownIssuesTest {
-  private static final Path HOME = Path.of(System.getProperty("fenceline.home"));
-  private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
   private static final Pattern MARKED =
       Pattern.compile("@KnownBug\\([^)]*?name\\s*=\\s*\"([^\"]+)\"");
 
@@ -25,15 +24,10 @@ class KnownIssuesTest {
   void eachExpectedFailureIsAKnownIssueAndTheReverse() throws IOException {
     String page = Files.readString(HOME.resolve("README.md"));
     Set<String> marked = new TreeSet<>();
-    for (String module : found(MODULE, Files.readString(HOME.resolve("pom.xml")))) {
-      Path tests = HOME.resolve(module).resolve("src/test/java");
+    for (Path file : TestSources.all()) {
       // The harness marks only its own example.
-      if (Files.isDirectory(tests) && !module.equals("common/harness")) {
-        try (var files = Files.walk(tests)) {
-          for (Path file : files.filter(Files::isRegularFile).toList()) {
-            marked.addAll(found(MARKED, Files.readString(file)));
-          }
-        }
+      if (!file.startsWith(HOME.resolve("common/harness"))) {
+        marked.addAll(found(MARKED, Files.readString(file)));
       }
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.fenceline.base.Addresses;
+import io.fenceline.harness.FreePorts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -127,7 +128,7 @@ class FramingTest {
       Channel listener =
           Framing.server(threads)
               .childHandler(call.server().behind(Tls.server(server)))
-              .bind(Addresses.resolve("127.0.0.1:0"))
+              .bind(Addresses.resolve("127.0.0.1:" + FreePorts.one()))
               .sync()
               .channel();
       Framing.client(threads)

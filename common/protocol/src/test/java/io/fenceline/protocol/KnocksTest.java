@@ -2,6 +2,7 @@ package io.fenceline.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.FreePorts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -35,7 +36,7 @@ class KnocksTest {
       (InetSocketAddress)
           AgentLink.server(threads)
               .childHandler(knocks.door())
-              .bind(InetAddress.getLoopbackAddress(), 0)
+              .bind(InetAddress.getLoopbackAddress(), FreePorts.one())
               .syncUninterruptibly()
               .channel()
               .localAddress();

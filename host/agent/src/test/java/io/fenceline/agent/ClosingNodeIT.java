@@ -2,6 +2,7 @@ package io.fenceline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Threads;
 import io.fenceline.protocol.Authority;
 import java.net.InetAddress;
@@ -25,7 +26,8 @@ class ClosingNodeIT {
   @Test
   void aNodeThatAcceptsAndClosesDoesNotSlowTheSearch(@TempDir Path directory) throws Exception {
     Semaphore attempts = new Semaphore(0);
-    try (ServerSocket node = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket node =
+        new ServerSocket(FreePorts.one(), 50, InetAddress.getLoopbackAddress())) {
       Threads.start(
           new FutureTask<Void>(() -> {
             while (true) {

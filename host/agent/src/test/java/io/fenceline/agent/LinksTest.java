@@ -3,6 +3,7 @@ package io.fenceline.agent;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
@@ -102,7 +103,7 @@ class LinksTest implements Links.Listener {
             .childHandler(
                 Framing.pipeline(
                     Tls.server(credential), FromAgent.getDefaultInstance(), 1_024, () -> handler))
-            .bind(InetAddress.getLoopbackAddress(), 0)
+            .bind(InetAddress.getLoopbackAddress(), FreePorts.one())
             .sync()
             .channel()
             .localAddress();

@@ -3,6 +3,7 @@ package io.fenceline.agent;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Tls;
@@ -45,7 +46,7 @@ public final class LiveHost implements AutoCloseable {
         Framing.server(threads)
             .childHandler(
                 Framing.pipeline(tls, FromAgent.getDefaultInstance(), 1 << 20, Session::new))
-            .bind(InetAddress.getLoopbackAddress(), 0)
+            .bind(InetAddress.getLoopbackAddress(), FreePorts.one())
             .syncUninterruptibly()
             .channel();
     List<InetSocketAddress> logs = List.of((InetSocketAddress) server.localAddress());

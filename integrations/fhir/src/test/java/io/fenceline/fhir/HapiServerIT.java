@@ -27,6 +27,7 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
@@ -108,7 +109,7 @@ class HapiServerIT {
     tomcat = new Tomcat();
     tomcat.setBaseDir(directory.toString());
     tomcat.getConnector().setProperty("address", "127.0.0.1");
-    tomcat.getConnector().setPort(0);
+    tomcat.getConnector().setPort(FreePorts.one());
     Tomcat.addServlet(tomcat.addContext("", null), "fhir", server).addMapping("/*");
     tomcat.start();
   }

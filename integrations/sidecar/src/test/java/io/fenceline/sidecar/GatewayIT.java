@@ -54,7 +54,9 @@ class GatewayIT {
   static void start(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, 1);
     key = new RSAKeyGenerator(2_048).keyID("k").generate();
-    service = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    service =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     service.setExecutor(Executors.newCachedThreadPool());
     service.createContext("/", GatewayIT::answer);
     service.start();

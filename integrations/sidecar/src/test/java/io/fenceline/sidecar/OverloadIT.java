@@ -51,7 +51,9 @@ class OverloadIT {
   static void start() throws Exception {
     cluster = new TestCluster(directory, 1);
     ticket = cluster.grant("ann", "labs").toString();
-    service = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 500);
+    service =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 500);
     service.setExecutor(Executors.newCachedThreadPool());
     service.createContext("/", OverloadIT::answer);
     service.start();

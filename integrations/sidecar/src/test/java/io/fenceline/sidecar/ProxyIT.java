@@ -80,7 +80,9 @@ class ProxyIT {
   @BeforeAll
   static void start() throws Exception {
     cluster = new TestCluster(directory, 1);
-    service = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    service =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     service.setExecutor(Executors.newCachedThreadPool());
     service.createContext("/", ProxyIT::answer);
     service.createContext("/script", exchange -> script.handle(exchange));
@@ -177,7 +179,7 @@ class ProxyIT {
     try (var bare = new ServerSocket();
         var reader = new Socket()) {
       bare.setReceiveBufferSize(1);
-      bare.bind(new InetSocketAddress(loopback, 0));
+      bare.bind(new InetSocketAddress(loopback, FreePorts.one()));
       try (Child proxy = startSidecar("stuck", bare.getLocalPort(), own, "--pass-writes")) {
         reader.setReceiveBufferSize(1);
         reader.connect(new InetSocketAddress(loopback, own));

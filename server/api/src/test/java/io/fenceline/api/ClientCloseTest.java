@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Credential;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.logging.LoggerFactory;
@@ -57,7 +58,7 @@ class ClientCloseTest {
               .createNetServer(options)
               .connectHandler(socket ->
                   socket.handler(_ -> greeted.countDown()).closeHandler(_ -> closed.countDown()))
-              .listen(0, "127.0.0.1")
+              .listen(FreePorts.one(), "127.0.0.1")
               .await();
       try (FencelineClient _ =
           FencelineClient.open(

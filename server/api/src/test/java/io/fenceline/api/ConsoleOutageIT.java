@@ -9,6 +9,7 @@ import io.fenceline.base.Addresses;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FreePorts;
 import io.vertx.core.Vertx;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetSocket;
@@ -159,7 +160,7 @@ class ConsoleOutageIT {
                     pass(network, ends, far, near);
                   });
             })
-            .listen(0, "127.0.0.1")
+            .listen(FreePorts.one(), "127.0.0.1")
             .await()
             .actualPort();
     return "127.0.0.1:" + port;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FreePorts;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,7 +20,7 @@ class UnansweredCallsTest extends OnThreeNodes {
   @Test
   void anAttemptToConnectIsGivenUpBeforeTcpBacksOffAndAHoldNamesItsKey() throws Exception {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket full = new ServerSocket(0, 1, loopback);
+    try (ServerSocket full = new ServerSocket(FreePorts.one(), 1, loopback);
         Socket _ = new Socket(loopback, full.getLocalPort());
         Socket _ = new Socket(loopback, full.getLocalPort());
         FencelineClient cutOff =

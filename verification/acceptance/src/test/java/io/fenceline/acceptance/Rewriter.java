@@ -1,6 +1,7 @@
 package io.fenceline.acceptance;
 
 import com.google.common.net.HostAndPort;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.protocol.Credential;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -50,7 +51,7 @@ final class Rewriter implements AutoCloseable {
             .createHttpServer(
                 new HttpServerOptions().setSsl(true).setUseAlpn(true).setKeyCertOptions(credential))
             .requestHandler(this::forward)
-            .listen(0, api.getHost())
+            .listen(FreePorts.one(), api.getHost())
             .await()
             .actualPort();
     address = api.getHost() + ":" + port;

@@ -83,7 +83,10 @@ class WitnessIT extends OnSite {
     site.ok("revoke --patient ada --app tracker --scope labs --case breach");
     HttpServer front =
         HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::overtake);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()),
+            0,
+            "/",
+            this::overtake);
     front.start();
     try {
       String busy = " --witness http://127.0.0.1:" + front.getAddress().getPort();

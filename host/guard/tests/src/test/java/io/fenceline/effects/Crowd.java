@@ -5,6 +5,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Refused;
+import io.fenceline.harness.FreePorts;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -76,7 +77,7 @@ final class Crowd {
       guard.awaitLease(Duration.ofSeconds(30));
       peer = new ServerSocket();
       peer.setReceiveBufferSize(2_048);
-      peer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4_096);
+      peer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 4_096);
       var tickets = Collections.nCopies(Integer.parseInt(args[2]), Ticket.parse(words[1]));
       fill(guard, threads, Wait.valueOf(words[0]), tickets);
       peer.close();

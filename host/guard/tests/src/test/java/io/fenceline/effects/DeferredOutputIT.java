@@ -15,6 +15,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -151,7 +152,9 @@ class DeferredOutputIT extends OnCluster {
   @Test
   void bodyOfAUrlConnectionIsSentOnlyWhileItsTicketsAreCurrent() throws Exception {
     AtomicInteger received = new AtomicInteger();
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     server.createContext(
         "/",
         exchange -> {
@@ -179,7 +182,9 @@ class DeferredOutputIT extends OnCluster {
   @Test
   void chunkOfTheJdksServerLeavesBeforeItsEffectEnds() throws Exception {
     var handed = new CompletableFuture<HttpExchange>();
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     server.createContext("/", handed::complete);
     server.start();
     try (var reader = new Socket(InetAddress.getLoopbackAddress(), server.getAddress().getPort())) {

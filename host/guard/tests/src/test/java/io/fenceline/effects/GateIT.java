@@ -21,6 +21,7 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.HandOff;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.netty.bootstrap.Bootstrap;
@@ -543,7 +544,7 @@ class GateIT extends OnCluster {
     List<Gate.Report> reports = new CopyOnWriteArrayList<>();
     Gate.reportTo(reports::add);
     Path path = directory.resolve("state \"1\"");
-    try (var server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+    try (var server = new ServerSocket(FreePorts.one(), 50, InetAddress.getLoopbackAddress())) {
       List<Callable<?>> writes =
           List.of(
               () -> Files.writeString(path, "ok"),

@@ -2,6 +2,7 @@ package io.fenceline.effects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.FreePorts;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +24,7 @@ final class Peer implements AutoCloseable {
 
   Peer() throws IOException {
     server.setReceiveBufferSize(4096);
-    server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()));
   }
 
   InetSocketAddress address() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.sink.GuardedFile;
 import io.fenceline.guard.sink.GuardedSocketStream;
+import io.fenceline.harness.FreePorts;
 import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.ByteArrayInputStream;
@@ -184,7 +185,7 @@ class SameBytesIT extends OnCluster {
   @Test
   void printerOverASocket() throws Exception {
     for (boolean sink : List.of(false, true)) {
-      try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      try (var server = new ServerSocket(FreePorts.one(), 1, InetAddress.getLoopbackAddress())) {
         Socket socket = Peer.connect(server.getLocalPort());
         Future<byte[]> read =
             inBackground(() -> {

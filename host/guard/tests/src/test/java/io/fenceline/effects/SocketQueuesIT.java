@@ -19,6 +19,7 @@ import io.fenceline.guard.sink.GuardedSocketStream;
 import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.sink.TcpSocket;
 import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
@@ -385,9 +386,9 @@ class SocketQueuesIT extends OnCluster {
   @Test
   void childThatWouldExitWithBytesInASocketCannotConnect() throws Exception {
     try (var server = ServerSocketChannel.open();
-        var datagrams = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+        var datagrams = new DatagramSocket(FreePorts.one(), InetAddress.getLoopbackAddress())) {
       server
-          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()))
           .configureBlocking(false);
       String send =
           "echo lookup >/dev/udp/127.0.0.1/$1; bash -c \"echo secret >/dev/tcp/127.0.0.1/$0\"";

@@ -11,6 +11,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.InputStream;
@@ -67,7 +68,9 @@ class TransfersIT extends OnCluster {
   void downloadIsWrittenToItsFileOnlyUnderItsSendersTickets() throws Exception {
     var mayAnswer = new Semaphore(1);
     var asked = new Semaphore(0);
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     server.createContext(
         "/",
         exchange -> {
@@ -129,7 +132,9 @@ class TransfersIT extends OnCluster {
 
   @Test
   void pooledConnectionServesOthersAfterARevoke() throws Exception {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     server.createContext(
         "/",
         exchange -> {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
+import io.fenceline.harness.FreePorts;
 import java.io.FileOutputStream;
 import java.io.FileWriter;
 import java.io.IOException;
@@ -48,8 +49,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class WaysOutIT extends OnCluster {
   private static final String SECRET = "secret";
   private static final byte[] BYTES = SECRET.getBytes(UTF_8);
-  private static final InetSocketAddress LOOPBACK =
-      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private final AtomicInteger attempts = new AtomicInteger();
 
@@ -246,7 +245,7 @@ class WaysOutIT extends OnCluster {
 
   private static void writeSocket(Way way, Path source, Path target) throws IOException {
     boolean unix = way == Way.UNIX_SOCKET;
-    SocketAddress address = unix ? UnixDomainSocketAddress.of(target + ".socket") : LOOPBACK;
+    SocketAddress address = unix ? UnixDomainSocketAddress.of(target + ".socket") : newAddress();
     try (var server =
         unix ? ServerSocketChannel.open(StandardProtocolFamily.UNIX) : ServerSocketChannel.open()) {
       server.bind(address);
@@ -278,8 +277,8 @@ class WaysOutIT extends OnCluster {
   }
 
   private static void writeDatagram(Way way, Path target) throws IOException {
-    try (var peer = DatagramChannel.open().bind(LOOPBACK);
-        var socket = new DatagramSocket(LOOPBACK);
+    try (var peer = DatagramChannel.open().bind(newAddress());
+        var socket = new DatagramSocket(newAddress());
         var connected = DatagramChannel.open().connect(peer.getLocalAddress())) {
       try {
         if (way == Way.DATAGRAM) {
@@ -294,5 +293,9 @@ class WaysOutIT extends OnCluster {
         fixture(target, got.array());
       }
     }
+  }
+
+  private static InetSocketAddress newAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one());
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.fenceline.drill.workload.ScheduledFault;
 import io.fenceline.drill.workload.Sites;
 import io.fenceline.drill.workload.Workloads;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -32,7 +33,7 @@ class ProxyTest {
 
   @BeforeEach
   void open() throws IOException {
-    node = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
+    node = new ServerSocket(FreePorts.one(), 5, InetAddress.getLoopbackAddress());
     InetSocketAddress target = (InetSocketAddress) node.getLocalSocketAddress();
     proxy = network.proxy(threads, Place.agent(0), Place.logNode(0), target);
   }

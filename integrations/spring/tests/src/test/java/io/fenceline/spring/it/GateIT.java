@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.harness.Child;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.receipt.Component;
 import io.fenceline.spring.it.Site.Patient;
 import java.io.IOException;
@@ -214,7 +215,9 @@ class GateIT {
     private final HttpServer server;
 
     Peer(boolean answers) throws IOException {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server =
+          HttpServer.create(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
       server.createContext(
           "/",
           call -> {

@@ -12,6 +12,7 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.log.Limits;
@@ -71,7 +72,9 @@ class KeycloakGrantsIT {
   static void start(@TempDir Path directory) throws Exception {
     site = new Site(directory);
     client = site.cluster.client();
-    device = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    device =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     device.createContext(
         "/",
         request -> {

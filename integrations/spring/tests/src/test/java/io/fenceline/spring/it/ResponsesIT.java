@@ -165,7 +165,7 @@ class ResponsesIT {
   @EnumSource
   void aCallToAnotherServiceIsHeldLikeAResponse(Boot boot) throws Exception {
     App app = site.app(boot);
-    try (var service = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+    try (var service = new ServerSocket(FreePorts.one(), 8, InetAddress.getLoopbackAddress())) {
       service.setSoTimeout(30_000);
       String push = "/push?to=http://127.0.0.1:" + service.getLocalPort() + "&patient=";
       for (String way : List.of("client", "template")) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.ward.Ward;
@@ -56,7 +57,9 @@ class WardIT {
 
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
-    partner = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    partner =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     partner.createContext(
         "/",
         call -> {

@@ -31,7 +31,7 @@ class WiringIT {
                 "--ticket=" + site.patient().ticket(),
                 "--spring.liquibase.database-change-log-table=changes_" + boot.id(),
                 "--spring.liquibase.database-change-log-lock-table=lock_" + boot.id(),
-                "--server.port=0",
+                "--server.port=" + FreePorts.one(),
                 "--logging.level.root=off"));
       }
       for (Child child : children) {

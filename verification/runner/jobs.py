@@ -22,6 +22,9 @@ FULL_WIDTH = [
 TIME_LIMIT = ["timeout", "--foreground", "-k", "10", "600"]
 # A JVM that runs out of time first prints what its threads are doing.
 DUMP_THREADS = ["timeout", "--foreground", "--preserve-status", "-s", "QUIT", "-k", "11", "598"]
+OWN_NETWORK = str(Path(__file__).resolve().with_name("own-network"))
+# These run Maven or npm.
+NEEDS_REGISTRY = r"deploy/dist/(Release|ConsentExample)IT|verification/lint/check"
 
 
 @dataclass(frozen=True, order=True)
@@ -74,6 +77,11 @@ class Job:
     @property
     def directory(self) -> str:
         return self.module if self.is_class else "."
+
+    @property
+    def network(self) -> list[str]:
+        """The words before its command that give it a network of its own, as only root can."""
+        return [] if os.geteuid() or re.match(NEEDS_REGISTRY, self.name) else [OWN_NETWORK]
 
     def command(self, reports: Path) -> list[str]:
         """Runs it in its directory, on the jars that were just built."""

@@ -75,6 +75,11 @@ def block(log: Path, room: int) -> str:
     return "\n".join(lines)[:room]
 
 
+def at_once(log: Path) -> str:
+    """The cause and the log of a job that has just failed, to stand under its line."""
+    return "\n".join([*block(log, BUDGET).splitlines()[1:], f"  see {log}\n"])
+
+
 def has_trouble(log: Path) -> bool:
     """A test that was skipped has shown nothing, so its class fails although its JVM did not."""
     return any(trace(case) is not None for case in cases(log))

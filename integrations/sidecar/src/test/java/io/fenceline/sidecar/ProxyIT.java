@@ -358,6 +358,7 @@ class ProxyIT {
       reader.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
       nginx.await("the download", () -> download.available() > 10_000);
       Thread.sleep(1_000);
+      nginx.await("bytes that nginx still holds", () -> queuedIn("sport = :" + front) > 100_000);
       cluster.revoke("di", "labs");
       int held = download.available();
       var late = new Counter();

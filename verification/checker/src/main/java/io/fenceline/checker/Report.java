@@ -10,9 +10,11 @@ final class Report {
   private static final String FIGURES =
       """
       fleet     {/component_processes} components, {/faults/applied} of {/faults/planned} faults applied, {/killed_at_deadline} killed at a deadline
+      killed    {/killed/healthy} healthy, of which {/killed/healthy_in_warm_up} in the warm-up, and {/killed/hit_by_fault} that a fault hit
       revokes   {/revokes/sent} sent, {/revokes/accepted} accepted, {/revokes/complete} complete
       accepted  p50 {/revokes/accept_ms/p50} ms, p99 {/revokes/accept_ms/p99} ms, longest stall {/revokes/longest_accept_stall_ms} ms
       complete  p50 {/revokes/complete_ms/p50} ms, p99 {/revokes/complete_ms/p99} ms, max {/revokes/complete_ms/max} ms, worst 10 s p99 {/revokes/complete_ms/worst_10s_p99} ms
+      slow      {/revokes/slower_than_1s} receipts took over 1 s, a share of {/revokes/slower_than_1s_share}
       roll call p50 {/revokes/roll_call_ms/p50} ms, p99 {/revokes/roll_call_ms/p99} ms
       jobs      {/jobs/ran} ran, {/jobs/refused_revoked} refused as revoked, {/jobs/refused_lease_expired} as lease expired, {/jobs/valid_refused} refused while valid
       lost work {/lost_work/total_ms} ms for each component, at most {/lost_work/longest_ms} ms at a time

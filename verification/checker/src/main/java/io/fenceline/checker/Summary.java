@@ -53,6 +53,7 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
         .put("of_revoked", work.probeReadsOfRevoked);
     json.put("healthy_fenced_share", receipts.healthyFencedShare());
     json.put("killed_at_deadline", fleet.count(Ending.KILLED_AT_DEADLINE));
+    new Kills(history, fleet, faults).summarise(json.putObject("killed"));
     json.put("components_crashed", fleet.count(Ending.CRASHED));
     List<Sample> recoveries = Recovery.ofSplits(faults, fleet);
     recoveries.stream().map(r -> r.percentile(99)).forEach(json.putArray("recovery_ms")::add);
@@ -71,6 +72,9 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
     json.put("complete", count(revoke -> revoke.completed.happened()));
     json.put("unknown_outcome", count(r -> !r.accepted.happened() && !r.changedNothing));
     json.put("slower_than_5s", count(revoke -> revoke.millisTo(revoke.completed) > 5_000));
+    long slow = count(revoke -> revoke.millisTo(revoke.completed) > 1_000);
+    json.put("slower_than_1s", slow);
+    json.put("slower_than_1s_share", (double) slow / Math.max(1, latency.measured.size()));
     json.put("sampled_in_full", receipts.sampledInFull());
     Sample accept = latency.toAccept();
     json.putObject("accept_ms")

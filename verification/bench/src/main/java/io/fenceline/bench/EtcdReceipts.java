@@ -69,7 +69,9 @@ final class EtcdReceipts implements Callable<Integer> {
       long etcdCpu = cluster.cpuNanos();
       long ownCpu = Report.cpuNanos(ProcessHandle.current());
       long startNanos = System.nanoTime();
+      long warmMillis = System.currentTimeMillis() + schedule.warmupSeconds * 1_000L;
       ObjectNode report = revoker.run(schedule);
+      Report.putMeasured(report, warmMillis, warmMillis + schedule.seconds * 1_000L);
       double elapsedNanos = (double) (System.nanoTime() - startNanos);
       ownCpu = Report.cpuNanos(ProcessHandle.current()) - ownCpu;
       report

@@ -7,13 +7,16 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
 import io.fenceline.drill.load.OpenLoop;
+import io.fenceline.harness.Threads;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -82,6 +85,9 @@ final class FencelineSingles implements Callable<Integer> {
               population,
               schedule.warmupSeconds,
               Objects.requireNonNullElse(warmupEveryMillis, everyMillis));
+      Future<Double> lostWork =
+          Threads.submit(() -> bed.guards.millisWithoutLease(Duration.ofSeconds(schedule.seconds)));
+      long startMillis = System.currentTimeMillis();
       long startNanos = System.nanoTime();
       Times times = run(population, schedule.seconds, everyMillis);
       long perSecond =
@@ -92,6 +98,8 @@ final class FencelineSingles implements Callable<Integer> {
       ObjectNode report =
           Report.of("fenceline-singles").put("burst", burst).put("clients", clientCount);
       report.put("every_ms", everyMillis).put("revokes_per_s", perSecond);
+      Report.putMeasured(report, startMillis, startMillis + schedule.seconds * 1_000L);
+      report.put("lost_work_ms", Report.rounded(lostWork.get()));
       Report.putLatency(report, "accept_ms", times.accepted, MILLISECONDS);
       Report.putLatency(report, "complete_ms", times.complete, MILLISECONDS);
       System.out.println(report.put("stale_jobs_refused", bed.guards.requireRefusals(sample)));

@@ -31,9 +31,10 @@ final class FleetFeedersCommand implements Callable<Integer> {
     List<Feeder> feeders = new ArrayList<>();
     for (String address : addresses) {
       String name = "feeder-%d-%d-%d".formatted(plan.startEpochSeconds, index, feeders.size());
-      feeders.add(new Feeder(Addresses.resolve(address), logs, authority.issueFeeder(name)));
+      feeders.add(
+          new Feeder(Addresses.resolve(address), logs, authority.issueFeeder(name), plan.site));
     }
-    plan.sleepUntil(plan.schedule.warmupSeconds * 1_000L);
+    plan.sleepUntil(plan.warmupMillis());
     long cpuBefore = Report.cpuNanos(ProcessHandle.current());
     plan.sleepUntil(plan.millis());
     long cpuNanos = Report.cpuNanos(ProcessHandle.current()) - cpuBefore;

@@ -22,11 +22,16 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,14 +63,23 @@ final class FleetHostsCommand implements Callable<Integer> {
   @Option(names = "--agents", description = "Agents on this machine.")
   int agents = 250;
 
-  @Option(names = "--guards", description = "Guards for each agent.")
-  int guardsPerAgent = 10;
+  @Option(
+      names = "--stall-every-s",
+      description = {
+        "Each agent stalls this often on average, for 50 ms at the median and 300 ms at p99.",
+        "With 0, none does."
+      })
+  double stallEverySeconds;
 
   @Option(names = "--cold", description = "Start the agents at the start, instead of at once.")
   boolean cold;
 
   @Option(names = "--feeders", split = ",", description = "The addresses of the fleet's feeders.")
   List<String> feeders = List.of();
+
+  private final Map<Integer, Agent> running = new ConcurrentHashMap<>();
+  private final LongAdder stalls = new LongAdder();
+  private final List<Future<?>> departures = new ArrayList<>();
 
   @Override
   public Integer call() throws Exception {
@@ -82,6 +96,7 @@ final class FleetHostsCommand implements Callable<Integer> {
     List<Guard> guards = openGuards(hosts);
     long setUpMillis = plan.nowMillis() - beganMillis;
     Future<List<FleetProbe.Cut>> cuts = Threads.submit(new FleetProbe(plan, logs)::watch);
+    Future<Double> busiest = Threads.submit(() -> ThreadLoad.busiest(plan));
     FleetChecks checks = new FleetChecks(tickets(files), plan::nowMillis);
 
     ObjectNode report = Report.of("fleet-hosts").put("agents", agents).put("guards", guards.size());
@@ -92,6 +107,10 @@ final class FleetHostsCommand implements Callable<Integer> {
     sample(guards, checks, report);
     started.get();
     checks.putInto(report);
+    report.put("busiest_thread", busiest.get()).put("stalls", stalls.sum());
+    for (Future<?> departure : departures) {
+      departure.get();
+    }
     stages.addTo(report.putArray("returns"));
     ArrayNode cutList = report.putArray("cuts");
     if (cold) {
@@ -110,13 +129,49 @@ final class FleetHostsCommand implements Callable<Integer> {
     Authority authority = plan.authority();
     return IntStream.range(index * agents, (index + 1) * agents)
         .parallel()
-        .mapToObj(number -> "host-" + plan.startEpochSeconds + "-" + number)
-        .map(name -> AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name)))
-        // Thousands of these hosts share one process, which cannot give each a thread and a file.
-        .map(host -> host.withEvidence(null))
-        .map(host ->
-            host.withThreads(threads).withFeeders(feeders.stream().map(Addresses::parse).toList()))
+        .mapToObj(number -> {
+          String name = "host-" + plan.startEpochSeconds + "-" + number;
+          return stalling(
+              AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name))
+                  // Thousands of hosts share this process, which cannot give each a thread and a
+                  // file.
+                  .withEvidence(null)
+                  .withSite(plan.site)
+                  .withFeeders(feeders.stream().map(Addresses::parse).toList()),
+              number,
+              threads);
+        })
         .toList();
+  }
+
+  /** A host that is to stall keeps a thread of its own, so that no other stalls with it. */
+  private AgentOptions stalling(AgentOptions host, int number, AgentThreads shared) {
+    if (stallEverySeconds > 0) {
+      var own =
+          StallingClock.draw(new SplittableRandom(number), stallEverySeconds * 1e3, plan.millis());
+      if (!own.isEmpty()) {
+        stalls.add(own.size());
+        return host.withClock(new StallingClock(own, plan::nowMillis));
+      }
+    }
+    return host.withThreads(shared);
+  }
+
+  /** Has the hosts leave whose time has come, and returns how many guards have gone in all. */
+  private int leaveIfDue(List<Guard> guards, ArrayNode times) {
+    int due = Math.min(agents, plan.hostsGoneBy(plan.nowMillis()) - index * agents);
+    for (int host = times.size(); host < due; host++) {
+      times.add(plan.nowMillis());
+      Agent agent = requireNonNull(running.get(host));
+      var own = guards.subList(host * plan.guardsPerAgent, (host + 1) * plan.guardsPerAgent);
+      departures.add(
+          Threads.submit(() -> {
+            own.forEach(Guard::close);
+            agent.drainAndClose();
+            return true;
+          }));
+    }
+    return times.size() * plan.guardsPerAgent;
   }
 
   /** The agents end with the process, as a host that is switched off would. */
@@ -134,20 +189,22 @@ final class FleetHostsCommand implements Callable<Integer> {
           if (n % stride == 0) {
             stages.follow(agent);
           }
+          running.put((int) n, agent);
           last.set(agent);
         });
     return requireNonNull(last.get()).awaitServing(Duration.ofMillis(-plan.nowMillis()));
   }
 
   private List<Guard> openGuards(List<AgentOptions> hosts) throws Exception {
-    Guard[] guards = new Guard[agents * guardsPerAgent];
+    Guard[] guards = new Guard[agents * plan.guardsPerAgent];
     ClosedLoop.forCalls(
         guards.length,
         STARTERS,
         (_, n) -> {
-          Path host = hosts.get((int) n / guardsPerAgent).directory();
+          Path host = hosts.get((int) n / plan.guardsPerAgent).directory();
           guards[(int) n] =
-              Guard.open(GuardOptions.of(host, "worker-" + n % guardsPerAgent, "cache", "bench"));
+              Guard.open(
+                  GuardOptions.of(host, "worker-" + n % plan.guardsPerAgent, "cache", "bench"));
         });
     return List.of(guards);
   }
@@ -172,6 +229,7 @@ final class FleetHostsCommand implements Callable<Integer> {
       throws InterruptedException {
     ArrayNode counts = report.putArray("working");
     ArrayNode stops = report.putArray("stopped");
+    ArrayNode left = report.putArray("left_ms");
     BitSet working = new BitSet();
     plan.sleepUntil(0);
     long cpuBefore = Report.cpuNanos(ProcessHandle.current());
@@ -180,7 +238,9 @@ final class FleetHostsCommand implements Callable<Integer> {
     for (int turn = 0; plan.nowMillis() < plan.millis(); turn++) {
       int before = working.cardinality();
       int stopped = 0;
-      for (int i = 0; i < guards.size(); i++) {
+      int gone = leaveIfDue(guards, left);
+      working.clear(0, gone);
+      for (int i = gone; i < guards.size(); i++) {
         boolean itsTurn = (i + turn) % SAMPLES_PER_CHECK == 0;
         boolean works = works(guards.get(i), checks, working.get(i), itsTurn);
         stopped += working.get(i) && !works ? 1 : 0;

@@ -1,6 +1,7 @@
 package io.fenceline.bench;
 
 import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Addresses;
 import io.fenceline.protocol.Authority;
 import io.fenceline.receipt.Target;
@@ -22,7 +23,6 @@ final class FleetPlan {
   static final int TICK_MILLIS = 100;
   static final int KEPT = 1_000;
   private static final int APPS = 1_000;
-  private static final double POPULAR_SHARE = 0.2;
 
   @Mixin final Schedule schedule = new Schedule();
 
@@ -35,6 +35,26 @@ final class FleetPlan {
   @Option(names = "--grants", description = "Grants that the revoker loads before the start.")
   int grants = 10_000_000;
 
+  @Option(names = "--skew", description = "The share of revokes that follow Zipf's law.")
+  double skew = 0.2;
+
+  @Option(names = "--guards", description = "Guards for each agent.")
+  int guardsPerAgent = 10;
+
+  @Option(
+      names = "--leave-every-s",
+      description = "One more host of the fleet leaves with notice this often. With 0, none does.")
+  double leaveEverySeconds;
+
+  @Option(names = "--site", description = "Where this part stands, as the log's nodes name it.")
+  String site = "";
+
+  @Option(
+      names = "--logs",
+      split = ",",
+      description = "Where this part dials the log nodes, if not where they listen.")
+  List<String> logAddresses = List.of();
+
   Population population() {
     if (grants <= KEPT + ticks()) {
       throw new IllegalArgumentException("this run needs over " + (KEPT + ticks()) + " grants");
@@ -44,9 +64,21 @@ final class FleetPlan {
 
   /** The log nodes' agent ports. */
   List<InetSocketAddress> logs() throws IOException {
-    return ClusterFiles.open(cluster).configs().stream()
-        .map(node -> Addresses.resolve(node.agentListen()))
-        .toList();
+    List<String> addresses =
+        logAddresses.isEmpty()
+            ? ClusterFiles.open(cluster).configs().stream().map(ServerConfig::agentListen).toList()
+            : logAddresses;
+    return addresses.stream().map(Addresses::resolve).toList();
+  }
+
+  /** How many hosts have been told to leave by then. They go in the order of their numbers. */
+  int hostsGoneBy(long millisAfterStart) {
+    long millis = Math.clamp(millisAfterStart, 0, millis());
+    return leaveEverySeconds > 0 ? (int) (millis / 1e3 / leaveEverySeconds) : 0;
+  }
+
+  int warmupMillis() {
+    return schedule.warmupSeconds * 1_000;
   }
 
   Authority authority() throws IOException {
@@ -75,9 +107,7 @@ final class FleetPlan {
 
   Target draw(Population population, RandomGenerator random) {
     long place =
-        random.nextDouble() < POPULAR_SHARE
-            ? population.popularPlace(random)
-            : random.nextLong(grants);
+        random.nextDouble() < skew ? population.popularPlace(random) : random.nextLong(grants);
     return place < KEPT + ticks()
         ? draw(population, random)
         : population.grant(population.shuffle(place));

@@ -2,14 +2,16 @@ package io.fenceline.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.checker.Plot;
 import io.fenceline.checker.Plot.Curve;
 import io.fenceline.checker.Plot.Panel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "fleet-return",
     description = {
       "Says how soon a fleet worked after each cut-off or a cold start, and plots it.",
-      "Exits with 1 if a guard or a receipt gave a wrong answer, or a receipt never came."
+      "Exits with 1 if a guard or a receipt gave a wrong answer, or a receipt or a result never came."
     })
 final class FleetReturnCommand implements Callable<Integer> {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -39,17 +41,31 @@ final class FleetReturnCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<JsonNode> machines = new ArrayList<>();
-    for (Path host : hosts) {
-      machines.add(JSON.readTree(host.toFile()));
-    }
-    FleetRun run = new FleetRun(JSON.readTree(revoker.toFile()), machines);
-    JsonNode report = run.report();
+    ArrayNode withoutResult = JSON.createArrayNode();
+    List<JsonNode> machines =
+        hosts.stream().flatMap(host -> read(host, withoutResult).stream()).toList();
+    Optional<FleetRun> run = read(revoker, withoutResult).map(own -> new FleetRun(own, machines));
+    ObjectNode report = run.map(FleetRun::report).orElseGet(() -> Report.of("fleet-return"));
+    report.set("without_result", withoutResult);
     System.out.println(report);
-    if (plot != null) {
-      Files.writeString(plot, draw(run));
+    if (plot != null && run.isPresent() && !machines.isEmpty()) {
+      Files.writeString(plot, draw(run.get()));
     }
     return FleetRun.passed(report) ? 0 : 1;
+  }
+
+  /** A part that died or hung must not take the others' figures with it. */
+  private static Optional<JsonNode> read(Path file, ArrayNode withoutResult) {
+    try {
+      JsonNode result = JSON.readTree(file.toFile());
+      if (result.has("benchmark")) {
+        return Optional.of(result);
+      }
+    } catch (IOException e) {
+      System.err.println("Cannot read " + file + ": " + e.getMessage());
+    }
+    withoutResult.add(file.getFileName().toString());
+    return Optional.empty();
   }
 
   private static String draw(FleetRun run) {

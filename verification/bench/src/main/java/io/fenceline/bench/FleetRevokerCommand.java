@@ -1,6 +1,7 @@
 package io.fenceline.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -36,6 +37,11 @@ final class FleetRevokerCommand implements Callable<Integer> {
   private static final int BULK_CALLERS = 4;
 
   @Mixin final FleetPlan plan = new FleetPlan();
+
+  @Mixin final FleetGrants newGrants = new FleetGrants();
+
+  @Option(names = "--burst", description = "Revokes that are due together.")
+  int burst = 1;
 
   @Option(names = "--rate", description = "Revokes a second; at least 10.")
   int perSecond = 667;
@@ -75,25 +81,32 @@ final class FleetRevokerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (perSecond * FleetPlan.TICK_MILLIS < 1_000 || bulkPerSecond < 1) {
-      throw new IllegalArgumentException("--rate must be at least 10, and --bulk-rate at least 1");
+    if (perSecond * FleetPlan.TICK_MILLIS < 1_000 || bulkPerSecond < 1 || burst < 1) {
+      throw new IllegalArgumentException(
+          "--rate must be at least 10, and --bulk-rate and --burst at least 1");
     }
+    newGrants.validate();
     ClusterFiles files = ClusterFiles.open(plan.cluster);
     Population population = plan.population();
     ObjectNode report = Report.of("fleet-revoker").put("components", components);
     report.put("bound_ms", files.configs().getFirst().lease().boundMillis());
-    report.put("warmup_ms", plan.schedule.warmupSeconds * 1_000).put("grants", plan.grants);
+    report.put("warmup_ms", plan.warmupMillis()).put("grants", plan.grants);
+    long startMillis = plan.startEpochSeconds * 1_000;
+    Report.putMeasured(report, startMillis + plan.warmupMillis(), startMillis + plan.millis());
     try (FencelineClient client = FencelineClient.open(files.profile())) {
       report.put("grants_loaded_per_s", population.load(client));
       if (plan.nowMillis() > 0) {
         throw new IllegalStateException("loading took until after the start: give a later one");
       }
       Future<Long> batches = Threads.submit(() -> revokeInBulk(client, population));
+      Future<Long> wrongGrants = Threads.submit(() -> newGrants.run(plan, client));
+      Future<Double> busiest = Threads.submit(() -> ThreadLoad.busiest(plan));
       LogLoad load = new LogLoad(client, files.profile().nodes());
       boolean allRight = revokeSteadily(client, population, load, report);
       report.put("bulk", bulk).put("bulk_ended_s", Report.rounded(batches.get() / 1e3));
+      report.put("wrong_grants", wrongGrants.get()).put("busiest_thread", busiest.get());
       System.out.println(report.set("log_each_second", load.series()));
-      return allRight ? 0 : 1;
+      return allRight && wrongGrants.get() == 0 ? 0 : 1;
     }
   }
 
@@ -110,7 +123,7 @@ final class FleetRevokerCommand implements Callable<Integer> {
     plan.sleepUntil(0);
     OpenLoop loop = new OpenLoop(perSecond);
     for (long i = 0; i < unmeasured + measured; i++) {
-      long dueNanos = loop.await(i);
+      long dueNanos = loop.await(i - i % burst);
       int tick = tickOf(i);
       boolean marked = i == 0 || tick > tickOf(i - 1);
       Revocation<Receipt> revocation =
@@ -139,6 +152,8 @@ final class FleetRevokerCommand implements Callable<Integer> {
     }
     long neverCompleted = measured - completes.nanos().getTotalCount();
     report.put("revokes", measured).put("never_completed", neverCompleted);
+    long prompt = completes.nanos().getCountBetweenValues(0, SECONDS.toNanos(1));
+    report.put("slower_than_1s_share", (double) (measured - prompt) / Math.max(1, measured));
     report.put("receipts_of_wrong_size", wrongSize.sum());
     report.put("fenced_share", fenced.sum() / ((double) measured * Math.max(1, components)));
     accepts.putInto(report, "accept");
@@ -171,7 +186,9 @@ final class FleetRevokerCommand implements Callable<Integer> {
 
   private void check(Receipt receipt) {
     fenced.add(receipt.counts().fenced());
-    if (receipt.counts().total() != components || receipt.counts().pending() != 0) {
+    int least = components - plan.hostsGoneBy(plan.nowMillis()) * plan.guardsPerAgent;
+    long total = receipt.counts().total();
+    if (total < least || total > components || receipt.counts().pending() != 0) {
       wrongSize.increment();
     }
   }

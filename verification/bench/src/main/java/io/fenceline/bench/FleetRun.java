@@ -4,12 +4,14 @@ import static io.fenceline.bench.FleetHostsCommand.SAMPLE_MILLIS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges what the revoker and the machines of one fleet run printed. */
@@ -31,13 +33,14 @@ record FleetRun(JsonNode revoker, List<JsonNode> machines) {
     report.put("stalest_effect_ms", Arrays.stream(stale).max().orElse(0));
     report.put("never_completed", revoker.required("never_completed").asLong());
     report.put("receipts_of_wrong_size", revoker.required("receipts_of_wrong_size").asLong());
+    report.put("wrong_grants", revoker.path("wrong_grants").asLong());
     report.put("elections", (long) Arrays.stream(series("new_terms")).sum());
 
     JsonNode cuts =
         machines.stream()
             .map(machine -> machine.required("cuts"))
             .max(Comparator.comparing(JsonNode::size))
-            .orElseThrow();
+            .orElse(MissingNode.getInstance());
     int warm = revoker.required("warmup_ms").asInt();
     int end = revoker.required("worst_accept_ms").size() * FleetPlan.TICK_MILLIS;
     putSteadyFigures(report, warm, end);
@@ -63,14 +66,16 @@ record FleetRun(JsonNode revoker, List<JsonNode> machines) {
   }
 
   static boolean passed(JsonNode report) {
-    return List.of("violations", "never_completed", "receipts_of_wrong_size").stream()
-        .allMatch(count -> report.required(count).asLong() == 0);
+    return report.path("without_result").isEmpty()
+        && Stream.of("violations", "never_completed", "receipts_of_wrong_size", "wrong_grants")
+            .allMatch(count -> report.required(count).asLong() == 0);
   }
 
   private void putSteadyFigures(ObjectNode report, int fromMillis, int toMillis) {
-    report.set("accept_ms", revoker.get("accept_ms"));
-    report.set("complete_ms", revoker.get("complete_ms"));
-    for (String name : List.of("reports", "busiest_cores", "all_cores")) {
+    for (String name : List.of("accept_ms", "complete_ms", "slower_than_1s_share", "measured_ms")) {
+      report.set(name, revoker.get(name));
+    }
+    for (String name : List.of("reports", "busiest_cores", "all_cores", "renewals", "handshakes")) {
       double mean = slice(series(name), fromMillis, toMillis, 1_000).average().orElse(0);
       report.withObjectProperty("log_each_second").put(name, Report.rounded(mean));
     }
@@ -78,6 +83,45 @@ record FleetRun(JsonNode revoker, List<JsonNode> machines) {
     long pausedMillis =
         machines.stream().mapToLong(machine -> machine.path("collector_ms").asLong()).sum();
     report.put("host_cores", Report.rounded(cores)).put("host_collector_ms", pausedMillis);
+    double lost =
+        machines.stream().mapToDouble(each -> lostMillis(each, fromMillis, toMillis)).sum();
+    report.put("lost_work_ms", Report.rounded(lost / Math.max(1, total("guards"))));
+    report.put("stalls", machines.stream().mapToLong(each -> each.path("stalls").asLong()).sum());
+    report.put("hosts_left", machines.stream().mapToInt(each -> each.path("left_ms").size()).sum());
+    putSaturation(report);
+  }
+
+  /** How long its guards could not work, in all. One whose host has left is not missed. */
+  private static double lostMillis(JsonNode machine, int fromMillis, int toMillis) {
+    int guards = machine.required("guards").asInt();
+    int each = guards / machine.path("agents").asInt(1);
+    JsonNode working = machine.required("working");
+    double lost = 0;
+    for (int i = fromMillis / SAMPLE_MILLIS;
+        i < Math.min(working.size(), toMillis / SAMPLE_MILLIS);
+        i++) {
+      long millis = (long) i * SAMPLE_MILLIS;
+      long gone = machine.path("left_ms").valueStream().filter(at -> at.asLong() <= millis).count();
+      lost += Math.max(0, guards - gone * each - working.get(i).asInt()) * SAMPLE_MILLIS;
+    }
+    return lost;
+  }
+
+  private void putSaturation(ObjectNode report) {
+    ObjectNode busiest = report.putObject("busiest_thread");
+    busiest.put("revoker", revoker.path("busiest_thread").asDouble());
+    busiest.put(
+        "hosts",
+        machines.stream()
+            .mapToDouble(each -> each.path("busiest_thread").asDouble())
+            .max()
+            .orElse(0));
+    ArrayNode saturated = report.putArray("saturated");
+    busiest.forEachEntry((part, share) -> {
+      if (share.asDouble() >= ThreadLoad.SATURATED) {
+        saturated.add(part);
+      }
+    });
   }
 
   private void putCut(ObjectNode report, JsonNode cut, int until, double normalRequests) {

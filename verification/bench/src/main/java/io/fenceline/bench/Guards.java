@@ -37,6 +37,19 @@ final class Guards implements AutoCloseable {
     return count;
   }
 
+  /** Watches them for so long, and returns the mean time for which one had no lease. */
+  double millisWithoutLease(Duration period) throws InterruptedException {
+    double lostNanos = 0;
+    long startNanos = System.nanoTime();
+    for (long last = startNanos; last - startNanos < period.toNanos(); ) {
+      Thread.sleep(FleetHostsCommand.SAMPLE_MILLIS);
+      long now = System.nanoTime();
+      lostNanos += (double) countWithoutLease() * (now - last);
+      last = now;
+    }
+    return lostNanos / 1e6 / Math.max(1, guards.size());
+  }
+
   Guard any() {
     if (guards.isEmpty()) {
       throw new IllegalArgumentException("this needs a guard here: give --shared");

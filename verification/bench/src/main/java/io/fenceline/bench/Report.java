@@ -23,6 +23,11 @@ final class Report {
         .put("max", rounded(nanos.getMaxValue() / nanosPerUnit));
   }
 
+  /** Says when the measured load ran, in milliseconds since 1970. */
+  static void putMeasured(ObjectNode report, long fromMillis, long toMillis) {
+    report.putArray("measured_ms").add(fromMillis).add(toMillis);
+  }
+
   static long perSecond(long count, long nanos) {
     return Math.round(count * 1e9 / nanos);
   }

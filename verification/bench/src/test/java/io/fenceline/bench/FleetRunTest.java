@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.drill.load.NodeCounters;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,46 @@ class FleetRunTest {
     ArrayNode series = LogLoad.series(List.of(dead, slow), 4);
     assertThat(series.findValuesAsText("renewals")).isEqualTo(List.of("20", "20", "20"));
     assertThat(series.findValuesAsText("new_terms")).isEqualTo(List.of("0", "0", "1"));
+  }
+
+  @Test
+  void lostWorkLeavesOutTheWarmUpAndAHostThatLeft() {
+    ObjectNode machine = machine(ms -> ms < 1_000 ? 0 : ms < 10_000 ? 100 : ms < 11_000 ? 70 : 90);
+    machine.put("agents", 10).putArray("left_ms").add(10_000);
+    JsonNode report = new FleetRun(revoker(), List.of(machine)).report();
+    assertThat(report.get("lost_work_ms").asDouble()).isEqualTo(200);
+  }
+
+  @Test
+  void namesThePartsWhoseOwnThreadsWereSaturated() {
+    List<JsonNode> machines =
+        List.of(
+            machine(_ -> 100).put("busiest_thread", 0.3),
+            machine(_ -> 100).put("busiest_thread", 0.95));
+    JsonNode report = new FleetRun(revoker().put("busiest_thread", 0.5), machines).report();
+    assertThat(report.get("saturated").toString()).isEqualTo("[\"hosts\"]");
+  }
+
+  @Test
+  void givesTheRevokersFiguresWithoutAnyMachineAndFails() {
+    ObjectNode report =
+        new FleetRun(revoker().put("slower_than_1s_share", 0.25), List.of()).report();
+    report.putArray("without_result").add("hosts-0.json");
+    assertThat(report.get("slower_than_1s_share").asDouble()).isEqualTo(0.25);
+    assertThat(FleetRun.passed(report)).isFalse();
+  }
+
+  @Test
+  void stallsHaveTheRateAndTheLengthsOfTheTarget() {
+    var stalls = StallingClock.draw(new SplittableRandom(1), 3_600_000, 3_600_000L * 20_000);
+    long[] millis =
+        stalls.entrySet().stream()
+            .mapToLong(each -> each.getValue() - each.getKey())
+            .sorted()
+            .toArray();
+    assertThat(millis.length).isBetween(19_500, 20_500);
+    assertThat(millis[millis.length / 2]).isBetween(47L, 53L);
+    assertThat(millis[millis.length * 99 / 100]).isBetween(280L, 320L);
   }
 
   private static NodeCounters reading(int renewals, int term) {

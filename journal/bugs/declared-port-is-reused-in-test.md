@@ -1,4 +1,4 @@
-# Open: a test's server gets a port that an earlier case has declared
+# A test's server gets a port that an earlier case has declared
 
 ## Who found it
 
@@ -17,7 +17,7 @@ such a write through to a declared address.
 
 ## Fix
 
-None was made, since no full run could follow. Each case's server needs a port that no earlier case has had.
+Every test's server now takes its port from `FreePorts`, which never gives one twice ([steady-ci](../steady-ci.md)).
 
 ## Wrong turns
 
@@ -25,9 +25,9 @@ It first looked like a race in the gate, and was listed as a leak until the port
 
 ## Test
 
-None shows it every time.
+`PortsLintTest` refuses port 0 and fixed ports in any test.
 
 ## Cost
 
-[The mends of that commit were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out), though they had no part in
-it.
+[The mends of that commit were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out) for a while, though they had no
+part in it.

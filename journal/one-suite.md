@@ -1,0 +1,33 @@
+# One suite for the main job, and a fleet benchmark that can see the target
+
+## The problem
+`box-storm`'s p99 rose from about 50 ms in 0.4.0 to seconds in 04dc6709, with 420 healthy components killed, and nobody saw it. The suite had no case with a crowd of real components,
+none with 2,000 agents and none with regions. Its lines had no packets, lost work or kills. The drill's summary had one count of kills, whether or not a fault explained them.
+One of three runs of 2,000 agents at the peak printed nothing, and in the others the hosts' own twelve threads were saturated, which no figure said.
+
+## The suite
+It keeps its nine cases and their lines, and gains `wide`, `regions` and `crowd`. Each benchmark says when its measured load ran, and the suite reads `/proc` once a second and keeps those
+seconds. So set-up and warm-up are left out, and no benchmark needs code of its own for packets or for CPU by role. A drill already measures its roles, and reading a thousand processes
+each second would disturb it, so the suite takes those from its summary.
+
+The other way was a meter inside each benchmark and a new gauge in the drill. That would have changed the history's format, and could not measure an older release's drill.
+The script became Python, since it now reads JSON and no longer only matches it. A case that fails no longer hides the later ones.
+
+The 15 minutes for all cases are an estimate from their settings, which add up to about 14. The table gives each case's seconds.
+
+## The fleet
+- **A stall is a clock that does not answer.** An agent reads its clock at each step, so that needs no hook in the product. Blocking a shared thread would stall a hundred hosts at once,
+  so the stalls are drawn beforehand and only those hosts get a thread of their own. At one stall an hour, that is about 22 of 2,000 in a run of 40 s. Their guards do not stall.
+- **Hosts leave in the order of their numbers,** so the revoker knows how small a receipt may be without hearing from them. No host replaces them.
+- **Sites** on one machine are those of `fenceline up --sites`, whose relays have two threads. With many hosts and no feeders, those relays will be the limit.
+- **A real table does not fit.** Each agent has its own, so `wide` has a million grants for 2,000 agents. `bench size` shows a billion with a few agents.
+- **Saturation counts the wait for a core too,** since a thread that is starved delays its hosts as much as one that is busy.
+- **No result:** the script waited 10 s for hosts that print when their sampling ends, and `fleet-return` threw on an empty file. A part that died had the same effect. Which of these hit
+  that run is not known. It now waits up to 90 s for a part that lives, and reports whatever it has, with the names of the missing parts.
+
+## The drill
+A kill belongs to a fault if the fault had hit that component, and was in force or lifted under a second before. That is the checker's meaning of healthy elsewhere, so a wrong clock
+excuses no kill. The old count already had the warm-up's kills, and they are now shown apart.
+
+## Figures
+The new cases and options have run only at small sizes so far, to check that they work.

@@ -30,7 +30,7 @@ CASES: dict[str, str | Path] = {
     "idle": f"{FLEET} --rate 10",
     "etcd": f'{BENCH} etcd-receipts --etcd "${{ETCD:-etcd}}" --watchers 200 --warmup 5 --seconds 6'
     " --sweep 6,9,12,15",
-    "wide": "SETUP=45 WARMUP=20 MEASURE=20 GRANTS=1000000 FEEDERS=20 PROCESSES=5 STALL_EVERY_S=3600"
+    "wide": "SETUP=60 WARMUP=20 MEASURE=20 GRANTS=1000000 FEEDERS=20 PROCESSES=5 STALL_EVERY_S=3600"
     " LEAVE_EVERY_S=18 verification/bench/fleet 2000 1 --rate 10000 --new-grants 3000 --ends 3000",
     "regions": WORKLOADS / "box-regions.json",
     "crowd": WORKLOADS / "box-storm.json",

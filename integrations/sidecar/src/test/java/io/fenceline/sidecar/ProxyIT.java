@@ -336,7 +336,11 @@ class ProxyIT {
   }
 
   private static long queuedIn(String sockets) throws IOException {
-    Process ss = new ProcessBuilder("ss", "-Htn", "state", "established", sockets).start();
+    return queuedIn("established", sockets);
+  }
+
+  private static long queuedIn(String state, String sockets) throws IOException {
+    Process ss = new ProcessBuilder("ss", "-Htn", "state", state, sockets).start();
     try (BufferedReader rows = ss.inputReader()) {
       return rows.lines()
           .map(row -> row.strip().split("\\s+", 3))
@@ -358,7 +362,11 @@ class ProxyIT {
       reader.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
       nginx.await("the download", () -> download.available() > 10_000);
       Thread.sleep(1_000);
-      nginx.await("bytes that nginx still holds", () -> queuedIn("sport = :" + front) > 100_000);
+      // Once nginx has written it all, it closes its socket, which goes on sending.
+      String own = "sport = :" + front;
+      nginx.await(
+          "more bytes in nginx's socket than the reader's can take",
+          () -> queuedIn(own) + queuedIn("fin-wait-1", own) > PROXIED_BYTES / 2);
       cluster.revoke("di", "labs");
       int held = download.available();
       var late = new Counter();

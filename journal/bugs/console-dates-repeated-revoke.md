@@ -23,4 +23,4 @@ have been revoked in the gap.
 
 ## Cost, and what is left
 
-A grant that was first given after the recovery gets the same remark.
+A grant that was first given after the recovery got the same remark, until [the node took this over](../grant-status.md).

@@ -118,6 +118,10 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   }
 
   private static String held(Receipt r) {
+    if (isOfRecovery(r.target())) {
+      return " was put on hold by a recovery. That covered %s. Nothing was revoked. No lift closes this hold: a grant's access returns only if the consent system confirms that grant."
+          .formatted(liveGrants(covered(r)));
+    }
     return " was put on hold. That covered %s%s. Nothing was revoked, and the access returns if the hold is lifted."
         .formatted(liveGrants(covered(r)), r.known() ? "" : ", so check the spelling");
   }

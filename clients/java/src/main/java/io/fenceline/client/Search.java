@@ -34,14 +34,26 @@ public record Search(
    * @param next what to search after for the next page; null on the last
    * @param grants if a patient was named, that patient's grants as they are now, to every app or to
    *     the one named. It is empty for someone who never granted any.
-   * @param unaffectedBy if a patient and an app were named, the revokes of that whole app on this
-   *     page that ended no such grant of this patient
+   * @param unaffectedBy if a patient and an app were named, the receipts on this page that name no
+   *     patient, and neither ended nor held such a grant of this patient
+   * @param perhapsUnaffectedBy if a patient was named, those of which the log cannot tell that
+   * @param closed the holds and bars on this page that have been closed since, if there are any
    */
   public record Page(
       List<Receipt> receipts,
       @Nullable Long next,
       @Nullable List<ListedGrant> grants,
-      @Nullable List<Long> unaffectedBy) {}
+      @Nullable List<Long> unaffectedBy,
+      @Nullable List<Long> perhapsUnaffectedBy,
+      @Nullable List<Hold.Closed> closed) {
+    public Page(
+        List<Receipt> receipts,
+        @Nullable Long next,
+        @Nullable List<ListedGrant> grants,
+        @Nullable List<Long> unaffectedBy) {
+      this(receipts, next, grants, unaffectedBy, null, null);
+    }
+  }
 
   /** For revokes only. */
   public Search(

@@ -1,21 +1,27 @@
 package io.fenceline.cli.evidence;
 
 import static io.fenceline.cli.evidence.ReceiptCommands.orAll;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Joiner;
 import io.fenceline.cli.common.TextTable;
 import io.fenceline.client.GrantHistory;
+import io.fenceline.client.GrantStatus;
+import io.fenceline.client.GrantStatus.State;
 import io.fenceline.client.HeldBy;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
+import io.fenceline.client.Search;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A patient's grants, and the revokes that ended them, as tables. */
@@ -31,7 +37,7 @@ public final class GrantText {
           target.app(),
           target.scope(),
           grant.epoch(),
-          state(grant.live(), grant.ends(), grant.hold()));
+          state(State.of(grant.live(), grant.hold()), grant.ends(), grant.hold()));
     }
     return (grants.isEmpty() ? none(asked, restores) : table) + ofRestores(restores);
   }
@@ -42,16 +48,21 @@ public final class GrantText {
       return none(asked, restores) + ofRestores(restores);
     }
     TextTable table = new TextTable("APP", "SCOPE", "EPOCH", "STATE", "ENDED BY");
+    StringBuilder reasons = new StringBuilder();
     for (GrantHistory.Entry grant : history.grants()) {
       Target target = grant.target();
-      boolean again = grant.live() && (!grant.endedBy().isEmpty() || grant.endedByRestores() > 0);
+      GrantStatus status = grant.status();
       String state =
-          state(grant.live(), grant.ends(), grant.hold()) + (again ? " (granted again)" : "");
+          status == null
+              ? state(State.of(grant.live(), grant.hold()), grant.ends(), grant.hold())
+              : state(status.state(), grant.ends(), grant.hold())
+                  + (status.grantedAgain() ? " (granted again)" : "");
       table.add(target.app(), target.scope(), grant.epoch(), state, endedBy(grant));
+      reasons.append(status == null ? "" : reasons(target, status));
     }
-    StringBuilder text = new StringBuilder(table.toString());
+    StringBuilder text = new StringBuilder(table.toString()).append(reasons);
     if (!history.receipts().isEmpty()) {
-      text.append('\n').append(ofReceipts(history.receipts()));
+      text.append('\n').append(ofReceipts(new Search.Page(history.receipts(), null, null, null)));
     }
     if (history.grants().stream().anyMatch(grant -> !grant.perhapsEndedBy().isEmpty())) {
       text.append(
@@ -66,22 +77,34 @@ public final class GrantText {
     return text + ofRestores(restores);
   }
 
-  /** What no answer from a restored cluster can know. */
-  static String ofRestores(List<HistoryGap> restores) {
-    return restores.stream()
-        .map(gap ->
-            "\nThe cluster was restored from a backup, so nothing is known of grants and revokes %s.\n"
-                .formatted(
-                    gap.from() == null
-                        ? "for some time before " + gap.until()
-                        : "between " + gap.from() + " and " + gap.until()))
-        .collect(Collectors.joining());
+  private static String reasons(Target grant, GrantStatus status) {
+    List<String> lines = new ArrayList<>();
+    status.reasons().forEach(reason -> lines.add(reason.text()));
+    if (status.caveat() != null) {
+      lines.add("but " + status.caveat());
+    }
+    status.endings().forEach(ending -> lines.add("ended by " + ending.text()));
+    return lines.isEmpty()
+        ? ""
+        : lines.stream()
+            .map(line -> "  " + Printable.of(line) + "\n")
+            .collect(
+                joining("", "\n" + Printable.of(grant.app() + ", " + grant.scope()) + ":\n", ""));
   }
 
-  static String ofReceipts(List<Receipt> receipts) {
+  /** What no answer from a restored or recovered cluster can know. */
+  static String ofRestores(List<HistoryGap> restores) {
+    return restores.stream().map(gap -> "\n" + gap.describe() + "\n").collect(joining());
+  }
+
+  static String ofReceipts(Search.Page page) {
+    Map<Long, String> since = new HashMap<>();
+    for (Hold.Closed closed : Objects.requireNonNullElse(page.closed(), List.<Hold.Closed>of())) {
+      since.put(closed.hold(), (closed.revoked() ? ", revoked by " : ", lifted by ") + closed.by());
+    }
     TextTable table =
         new TextTable("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "ENDED IN ALL", "STATE");
-    for (Receipt receipt : receipts) {
+    for (Receipt receipt : page.receipts()) {
       Target target = receipt.target();
       table.add(
           receipt.id(),
@@ -91,9 +114,13 @@ public final class GrantText {
           orAll(target.scope()),
           receipt.requester(),
           ended(receipt),
-          receipt.isComplete() ? "complete" : "pending");
+          (receipt.isComplete() ? "complete" : "pending") + since.getOrDefault(receipt.id(), ""));
     }
-    return table.toString();
+    return page.perhapsUnaffectedBy() == null
+        ? table.toString()
+        : table
+            + "\nThe log cannot tell whether this patient had a live grant under these: %s.\n"
+                .formatted(Joiner.on(", ").join(page.perhapsUnaffectedBy()));
   }
 
   private static String ended(Receipt receipt) {
@@ -104,12 +131,14 @@ public final class GrantText {
     };
   }
 
-  private static String state(boolean live, @Nullable Instant ends, @Nullable HeldBy hold) {
-    boolean withdrawn = hold != null && hold.caseReference().equals(Hold.WITHDRAWN);
+  private static String state(State now, @Nullable Instant ends, @Nullable HeldBy hold) {
     String state =
-        withdrawn
-            ? "to be revoked"
-            : !live ? "revoked" : ends == null ? "live" : "live until " + ends;
+        switch (now) {
+          case LIVE -> ends == null ? "live" : "live until " + ends;
+          case HELD -> ends == null ? "on hold" : "on hold, ends " + ends;
+          case TO_BE_REVOKED -> "to be revoked";
+          case REVOKED -> "revoked";
+        };
     return hold == null ? state : state + ", under " + hold.describe();
   }
 

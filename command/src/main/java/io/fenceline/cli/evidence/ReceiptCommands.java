@@ -9,6 +9,7 @@ import io.fenceline.cli.common.TargetOptions;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Search;
 import io.fenceline.client.Standing;
 import io.fenceline.receipt.Proof;
@@ -206,6 +207,8 @@ public final class ReceiptCommands {
       Target named = target.target();
       Search search = new Search(named, from, until, after, limit, caseReference, withHolds);
       List<Receipt> found = new ArrayList<>();
+      List<Long> doubted = new ArrayList<>();
+      List<Hold.Closed> closed = new ArrayList<>();
       Search.Page page;
       Long next = after;
       do {
@@ -213,9 +216,18 @@ public final class ReceiptCommands {
         page = await(client().search(search.withAfter(next).withLimit(wanted)));
         List<Long> others = Objects.requireNonNullElse(page.unaffectedBy(), List.of());
         page.receipts().stream().filter(each -> !others.contains(each.id())).forEach(found::add);
+        doubted.addAll(Objects.requireNonNullElse(page.perhapsUnaffectedBy(), List.of()));
+        closed.addAll(Objects.requireNonNullElse(page.closed(), List.of()));
         next = page.next();
       } while (next != null && found.size() < limit);
-      Search.Page all = new Search.Page(found, next, page.grants(), null);
+      Search.Page all =
+          new Search.Page(
+              found,
+              next,
+              page.grants(),
+              null,
+              doubted.isEmpty() ? null : doubted,
+              closed.isEmpty() ? null : closed);
       FencelineClient client = client();
       print(all, () -> text(named, all, restores(client)));
       if (named.patient().isEmpty() && !named.app().isEmpty() && !json) {
@@ -228,8 +240,7 @@ public final class ReceiptCommands {
     }
 
     private static String text(Target named, Search.Page page, List<HistoryGap> restores) {
-      String receipts =
-          page.receipts().isEmpty() ? "None found.\n" : GrantText.ofReceipts(page.receipts());
+      String receipts = page.receipts().isEmpty() ? "None found.\n" : GrantText.ofReceipts(page);
       return page.grants() == null
           ? receipts + GrantText.ofRestores(restores)
           : receipts

@@ -26,7 +26,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "grants",
-    description = "Says of each of a patient's grants whether it is live, and what ended it.")
+    description =
+        "Says of each of a patient's grants whether it is live, and if not, why and since when.")
 public final class GrantsCommand extends ClientCommand {
   @Option(
       names = "--patient",

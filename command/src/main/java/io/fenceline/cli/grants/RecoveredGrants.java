@@ -80,7 +80,7 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
 
   /** The same under a case of its own, since these repeat no revoke from the gap. */
   void revokeUnconfirmed(List<Recovered.Item> grants) {
-    var _ = revokeIn(caseReference() + "-unconfirmed", grants);
+    var _ = revokeIn(Recovered.caseOfUnconfirmed(state.recovery().id()), grants);
   }
 
   private int revokeIn(String caseReference, List<Recovered.Item> grants) {
@@ -225,7 +225,7 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
   }
 
   String caseReference() {
-    return "recovery-" + state.recovery().id();
+    return Recovered.caseOf(state.recovery().id());
   }
 
   private static String key(String prefix, Object targets) {

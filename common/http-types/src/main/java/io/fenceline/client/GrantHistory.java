@@ -34,6 +34,7 @@ public record GrantHistory(
    *     record of whether it was live
    * @param endedByRestores how often a restore from a backup ended it, which has no receipt
    * @param hold an open hold that covers it, if there is one
+   * @param status what to tell a person about it; null from a node of release 0.5.1 or before
    */
   public record Entry(
       Target target,
@@ -43,5 +44,18 @@ public record GrantHistory(
       List<Long> endedBy,
       List<Long> perhapsEndedBy,
       int endedByRestores,
-      @Nullable HeldBy hold) {}
+      @Nullable HeldBy hold,
+      @Nullable GrantStatus status) {
+    public Entry(
+        Target target,
+        int epoch,
+        boolean live,
+        @Nullable Instant ends,
+        List<Long> endedBy,
+        List<Long> perhapsEndedBy,
+        int endedByRestores,
+        @Nullable HeldBy hold) {
+      this(target, epoch, live, ends, endedBy, perhapsEndedBy, endedByRestores, hold, null);
+    }
+  }
 }

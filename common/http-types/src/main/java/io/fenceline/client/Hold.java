@@ -44,6 +44,13 @@ public record Hold(
   public static final Set<String> OF_CONNECTORS = HoldStep.OF_CONNECTORS;
 
   /**
+   * How a hold or a bar was closed.
+   *
+   * @param by the receipt of the lift or the revoke that closed it
+   */
+  public record Closed(long hold, long by, boolean revoked) {}
+
+  /**
    * Open holds in order of id. A page may be short, or even empty, and not be the last.
    *
    * @param next what to list after for the next page; null on the last

@@ -28,6 +28,16 @@ public record Recovered(
     int recovered,
     int unconfirmed,
     boolean keepsGap) {
+  /** The case of a recovery's hold and confirmations, and of what it repeats from its gap. */
+  public static String caseOf(long recovery) {
+    return "recovery-" + recovery;
+  }
+
+  /** The case of the revokes that end the grants which nobody confirmed. */
+  public static String caseOfUnconfirmed(long recovery) {
+    return caseOf(recovery) + "-unconfirmed";
+  }
+
   /** The reply that may hold one. */
   public record Last(@Nullable Recovered last) {}
 

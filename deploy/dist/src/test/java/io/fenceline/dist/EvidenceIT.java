@@ -96,6 +96,29 @@ class EvidenceIT extends OnLocalCluster {
   }
 
   @Test
+  void aPatientIsToldOnlyOfHerOwnHoldsAndSinceWhenAccessHasStopped() throws Exception {
+    shell.ok("grant --patient first --app held --scope labs");
+    long before = hold("--app held");
+    shell.ok("hold lift " + before);
+    shell.ok("grant --patient flo --app held --scope labs");
+    long own = hold("--patient flo");
+    long ofApp = hold("--app held");
+    long lift = shell.ok("hold lift " + own + " --json").json().get("id").asLong();
+
+    assertThat(shell.ok("receipt search --patient flo --holds").out())
+        .contains("\n" + own + " ", "\n" + ofApp + " ", "lifted by " + lift)
+        .doesNotContain("\n" + before + " ");
+    assertThat(shell.ok("grants --patient flo").out())
+        .contains("on hold, under hold " + ofApp)
+        .contains("receipt " + own + " proves that it has had no access since");
+    shell.ok("hold lift " + ofApp);
+  }
+
+  private long hold(String target) throws Exception {
+    return shell.ok("hold place --case c --reason r --json " + target).json().get("id").asLong();
+  }
+
+  @Test
   void aSearchForAPatientAndAnAppDoesNotCountAnotherAppsGrant() throws Exception {
     shell.ok("grant --patient dee --app other --scope labs");
     shell.ok("revoke --patient dee");

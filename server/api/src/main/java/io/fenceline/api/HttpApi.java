@@ -122,7 +122,7 @@ final class HttpApi implements AutoCloseable {
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
                 new DeclarationEndpoints(log, administration).all(),
                 new AdminEndpoints(node, keys.signer(), log, receipts).all(),
-                new RestoreEndpoints(log).all(),
+                new RestoreEndpoints(receipts).all(),
                 new RecoveryEndpoints(log, pool("recovery", 2)).all(),
                 new CredentialEndpoints(log, keys, records, administration).all(),
                 StaticFiles.all())

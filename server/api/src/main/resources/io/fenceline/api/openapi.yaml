@@ -618,6 +618,7 @@ paths:
       summary: Find receipts
       description: |
         A search for a patient also finds the revokes of whole apps that ended a grant of that patient.
+        Of the holds of whole apps and of recoveries, it finds those that stopped such a grant.
         One that names a patient and an app finds every revoke of that whole patient and of that whole
         app, whatever it ended. A page may be short, or empty, and not be the last.
       security: [token: [audit]]
@@ -654,9 +655,22 @@ paths:
                     $ref: "#/components/schemas/ListedGrants"
                   unaffected_by:
                     description: |
-                      If a patient and an app were named, the revokes of that whole app on this page that
-                      ended no such grant of this patient.
+                      If a patient and an app were named, the receipts on this page that name no patient,
+                      and neither ended nor held such a grant of this patient.
                     $ref: "#/components/schemas/Ids"
+                  perhaps_unaffected_by:
+                    description: If a patient was named, the receipts on this page of which the log cannot tell that.
+                    $ref: "#/components/schemas/Ids"
+                  closed:
+                    description: The holds and bars on this page that have been closed since.
+                    type: array
+                    items:
+                      type: object
+                      required: [hold, by, revoked]
+                      properties:
+                        hold: { $ref: "#/components/schemas/Id" }
+                        by: { $ref: "#/components/schemas/Id" }
+                        revoked: { type: boolean, description: False for a lift. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/cases/summary:
     post:
@@ -1071,7 +1085,7 @@ paths:
   /v1/restores:
     get:
       operationId: restores
-      summary: The times between which restores have dropped the history
+      summary: The times between which restores and recoveries have dropped the history
       security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
       responses:
         "200":
@@ -1432,6 +1446,7 @@ components:
                 $ref: "#/components/schemas/Ids"
               hold: { $ref: "#/components/schemas/HeldBy" }
               ended_by_restores: { type: integer, description: How often a restore from a backup ended it. }
+              status: { $ref: "#/components/schemas/GrantStatus" }
         receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
         omitted_through: { type: integer, description: "If present, the revokes up to this id were not examined." }
         other_spelling:
@@ -1440,6 +1455,41 @@ components:
         restores:
           description: Grants and revokes between such times are missing. Absent if the cluster was never restored.
           $ref: "#/components/schemas/Restores"
+    GrantStatus:
+      description: What to tell a person about a grant. The console and `fenceline grants` show this.
+      type: object
+      required: [state, granted_again, open_holds, unconfirmed, reasons, endings]
+      properties:
+        state: { enum: [live, held, to_be_revoked, revoked], description: Only a grant that is `live` gives access. }
+        granted_again: { type: boolean, description: "Something has ended it, and it was given again after that." }
+        stopped:
+          description: |
+            The start of the unbroken time without access, through any number of holds and a revoke.
+            It is absent if the grant is live, or if no receipt proves such a time.
+          type: object
+          required: [receipt, since]
+          properties:
+            receipt: { $ref: "#/components/schemas/Id" }
+            since: { type: string, format: date-time, description: That receipt's `last_stale`. }
+        open_holds:
+          description: Every open hold and bar that covers it.
+          $ref: "#/components/schemas/Ids"
+        unconfirmed: { type: boolean, description: "A recovery holds it, and it may have been revoked in that recovery's gap." }
+        caveat: { type: string, description: "Why the receipts do not prove in full that access has stopped, if they do not." }
+        reasons:
+          description: The time and the holds in words.
+          $ref: "#/components/schemas/Remarks"
+        endings:
+          description: Each revoke and restore that ended it, with the oldest first.
+          $ref: "#/components/schemas/Remarks"
+    Remarks:
+      type: array
+      items:
+        type: object
+        required: [text]
+        properties:
+          text: { type: string, description: For a person to read. The wording may change. }
+          receipt: { type: integer, description: "The receipt that it is about, whose id is the first number in the text." }
     Restores:
       type: array
       items:
@@ -1447,7 +1497,11 @@ components:
         required: [until]
         properties:
           from: { type: string, description: An RFC 3339 time. Absent if it is not known. }
-          until: { type: string }
+          until: { type: string, description: A time after the cluster was founded again. }
+          recovery:
+            description: Absent for a restore. A recovery's own gap ends sooner, when the lost log was off.
+            $ref: "#/components/schemas/Recovery"
+          text: { type: string, description: The gap in a sentence. }
     Recovery:
       description: The recovery that the cluster began with, and its gap.
       type: object

@@ -80,6 +80,10 @@ class ConsoleRestoreIT extends OnOwnNodes {
     browser.shows("#grants", "may have been revoked in the recovery's gap");
     browser.shows("#receipts", "2 recovered grants");
     browser.shows("#search-note", "recovered after it lost its majority");
+    browser.screenshot("console-recovery");
+    browser.click("#recovery button");
+    Browser.soon(() -> assertThat(browser.receiptPage()).contains("No lift closes this hold"));
+    browser.find("#close").click();
 
     client.revoke(Targets.patient("revoker"), "again", "recovery-" + id).await();
     browser.shows("#grants", "from the recovery's gap, which was repeated");
@@ -91,6 +95,7 @@ class ConsoleRestoreIT extends OnOwnNodes {
 
     client.revoke(Targets.patient("kept")).await();
     browser.search(Map.of("patient", "kept"));
-    browser.shows("#grants", "unless it had already been revoked in the recovery's gap");
+    browser.shows("#grants", "a revoke of the whole patient");
+    assertThat(browser.text("#grants")).as("a grant that was confirmed").doesNotContain("gap");
   }
 }

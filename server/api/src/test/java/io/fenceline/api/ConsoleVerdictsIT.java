@@ -367,7 +367,9 @@ class ConsoleVerdictsIT {
   }
 
   @Test
-  void aQuestionThatStaysOpenForLongDoesNotEmptyTheForm() {
+  void aQuestionThatStaysOpenForLongDoesNotEmptyTheForm() throws Exception {
+    browser.signIn(cluster.files.config("n1"), cluster.files.profile().token());
+    browser.shows("#cluster", "leader");
     browser.find("[name=hold-patient]").sendKeys("slow");
     browser.find("[name=hold-case]").sendKeys("doubt");
     browser.find("[name=hold-reason]").sendKeys("why");

@@ -34,6 +34,7 @@ class PatientAnswerTest extends OnThreeNodes {
 
     GrantHistory ann = await(client.grantHistory(Targets.patient("ann")));
     assertThat(ann.grants())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("status")
         .containsExactly(
             new GrantHistory.Entry(anns, 2, true, null, List.of(first), List.of(), 0, null));
     assertThat(ann.receipts()).containsExactly(await(client.receipt(first)));

@@ -1,18 +1,14 @@
 package io.fenceline.history;
 
-import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Revoke;
-import io.fenceline.receipt.Target;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +23,12 @@ import org.jspecify.annotations.Nullable;
  * first such epoch, so it reads only as much of the archive as the answer needs.
  */
 final class EndingSearch {
-  /** Bound the memory and the work for one answer, which then omits the oldest revokes. */
-  private static final int MOST_REVOKES = 10_000;
-
-  private static final int MOST_GRANTS_COVERED = 200_000;
-
   /** One grant, as the walk goes back. */
   private static final class Walk {
     final EpochRecord known;
     final List<Long> certain = new ArrayList<>();
     final List<Long> perhaps = new ArrayList<>();
-    int restores;
+    final List<Long> restoredAt = new ArrayList<>();
     long epoch;
 
     Walk(EpochRecord known) {
@@ -67,31 +58,23 @@ final class EndingSearch {
   }
 
   private final Supplier<HistoryView> views;
-  private final String patient;
   private final Answer listing;
   private final List<Walk> walks = new ArrayList<>();
-  private final Map<Target, List<Walk>> coveredBy = new HashMap<>();
+  private final Coverage<Walk> coverage;
   private final List<Receipt> receipts = new ArrayList<>();
-  private int revokesLeft = MOST_REVOKES;
-  private int coveredLeft = MOST_GRANTS_COVERED;
+  private int revokesLeft = Coverage.MOST_RECEIPTS;
+  private int coveredLeft = Coverage.MOST_GRANTS_COVERED;
   private @Nullable Long omittedThrough;
 
   /** Takes a view for each era, so that few segments are open at once. */
   EndingSearch(Supplier<HistoryView> views, String patient, Answer listing) {
     this.views = views;
-    this.patient = Texts.canonical(patient);
+    this.coverage = new Coverage<>(patient);
     this.listing = listing;
     for (ListedGrant grant : listing.getListedList()) {
       Walk walk = new Walk(grant.getRecord());
       walks.add(walk);
-      for (Target target :
-          List.of(
-              new Target(this.patient, grant.getApp(), grant.getScope()),
-              new Target(this.patient, grant.getApp(), ""),
-              new Target(this.patient, "", ""),
-              new Target("", grant.getApp(), ""))) {
-        coveredBy.computeIfAbsent(target, _ -> new ArrayList<>()).add(walk);
-      }
+      coverage.add(grant, walk);
     }
   }
 
@@ -104,7 +87,7 @@ final class EndingSearch {
       if (later != null
           && later.recovery() == null
           && !later.cluster().equals(era.founding().cluster())) {
-        undoRestore(epochsPerRestore);
+        undoRestore(era.revokes().last() + 1, epochsPerRestore);
       }
       later = era.founding();
       try (HistoryView view = views.get()) {
@@ -113,19 +96,27 @@ final class EndingSearch {
     }
     List<Endings.OfGrant> grants =
         walks.stream()
-            .map(w -> new Endings.OfGrant(w.certain.reversed(), w.perhaps.reversed(), w.restores))
+            .map(w ->
+                new Endings.OfGrant(
+                    w.certain.reversed(), w.perhaps.reversed(), w.restoredAt.size()))
             .toList();
-    return new Endings(grants, receipts.reversed(), omittedThrough);
+    return new Endings(
+        grants,
+        walks.stream().map(w -> w.restoredAt.reversed()).toList(),
+        receipts.reversed(),
+        omittedThrough);
   }
 
   private boolean isDone() {
     return walks.stream().allMatch(Walk::isDone);
   }
 
-  private void undoRestore(int epochsPerRestore) {
+  private void undoRestore(long position, int epochsPerRestore) {
     for (Walk walk : walks) {
       walk.epoch -= epochsPerRestore;
-      walk.restores += walk.wasGranted() ? 1 : 0;
+      if (walk.wasGranted()) {
+        walk.restoredAt.add(position);
+      }
     }
   }
 
@@ -147,13 +138,12 @@ final class EndingSearch {
     Deque<Revoke> found = new ArrayDeque<>();
     long end = Math.min(listing.getPosition(), era.revokes().last());
     Query query =
-        new Query(
-            new Target(patient, "", ""), null, null, era.revokes().first() - 1, Query.MAX_LIMIT);
+        new Query(coverage.wholePatient(), null, null, era.revokes().first() - 1, Query.MAX_LIMIT);
     new PageSearch(
             view,
             query.withAppsOf(listing.getListedList()),
             (_, revoke) -> {
-              if (!covered(revoke).isEmpty()) {
+              if (!coverage.of(revoke.target()).isEmpty()) {
                 found.add(revoke);
               }
               if (found.size() > revokesLeft + 1) {
@@ -164,22 +154,12 @@ final class EndingSearch {
     return found;
   }
 
-  private List<Walk> covered(Revoke revoke) {
-    Target named = revoke.target();
-    return coveredBy.getOrDefault(
-        new Target(
-            Texts.canonical(named.patient()),
-            Texts.canonical(named.app()),
-            Texts.canonicalScope(named.scope())),
-        List.of());
-  }
-
   /** Takes the grants back to before a revoke, and tells whether it may have ended any. */
   private boolean undo(Revoke revoke) {
     Integer ended = revoke.ended();
     List<Walk> certain = new ArrayList<>();
     List<Walk> open = new ArrayList<>();
-    for (Walk walk : covered(revoke)) {
+    for (Walk walk : coverage.of(revoke.target())) {
       coveredLeft--;
       if (walk.isDone()) {
         continue;

@@ -8,10 +8,15 @@ import org.jspecify.annotations.Nullable;
  * What ended a patient's grants.
  *
  * @param grants one for each listed grant, in the same order
+ * @param restoredAt for each of those, the first position skipped by each restore that ended it
  * @param receipts of every revoke that those name, in order of id
  * @param omittedThrough if present, the revokes up to this id were not examined
  */
-public record Endings(List<OfGrant> grants, List<Receipt> receipts, @Nullable Long omittedThrough) {
+public record Endings(
+    List<OfGrant> grants,
+    List<List<Long>> restoredAt,
+    List<Receipt> receipts,
+    @Nullable Long omittedThrough) {
   /**
    * Ids are in order.
    *

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
+import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.receipt.Bundle;
 import io.fenceline.receipt.Checkpoint;
@@ -12,6 +13,7 @@ import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Evidence;
 import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Recovery;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Roster;
 import io.fenceline.receipt.Signer;
@@ -19,6 +21,7 @@ import io.fenceline.receipt.Tally;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log node's record of revokes, seals and registry versions, and the receipts that follow from
@@ -306,6 +311,36 @@ public final class History implements AutoCloseable {
   public Endings endings(String patient, Answer listing, int epochsPerRestore) {
     return new EndingSearch(() -> new HistoryView(writer.acquire(), archives), patient, listing)
         .run(writer.head(), epochsPerRestore);
+  }
+
+  /** The holds over some of a patient's grants, from a time if one is given, up to a position. */
+  public HoldSteps holdSteps(
+      String patient, List<ListedGrant> grants, @Nullable Instant from, long through) {
+    return HoldSteps.find(
+        () -> new HistoryView(writer.acquire(), archives),
+        writer.head(),
+        patient,
+        grants,
+        from,
+        through);
+  }
+
+  /** The id of the cluster since its last restore or recovery. Only once it has been founded. */
+  public String cluster() {
+    return writer.head().eras().getLast().founding().cluster();
+  }
+
+  /** Every recovery that the cluster has been through, with the oldest first. It is in memory. */
+  public List<Recovery> recoveries() {
+    return writer.head().eras().stream()
+        .flatMap(era -> Stream.ofNullable(era.founding().recovery()))
+        .distinct()
+        .toList();
+  }
+
+  /** The first receipt between two positions by which a recovery confirmed any grant. */
+  public OptionalLong confirmationAfter(long recovery, long after, long through) {
+    return read(view -> PageSearch.confirmationAfter(view, recovery, after, through));
   }
 
   /**

@@ -9,9 +9,11 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one page. Each step moves past an era, a zone, an index record or a chunk. */
@@ -90,11 +92,16 @@ final class PageSearch {
   private int checkedEra;
 
   PageSearch(HistoryView view, Query query, BiConsumer<Chunk, Revoke> finds) {
+    this(view, query, Postings.termsFor(query), finds);
+  }
+
+  /** Finds only those matches that are filed under these terms, or share a chunk with one. */
+  private PageSearch(HistoryView view, Query query, int[] under, BiConsumer<Chunk, Revoke> finds) {
     this.view = view;
     this.finds = finds;
     this.slowStepsBefore = view.slowSteps();
     this.query = query;
-    Arrays.stream(Postings.termsFor(query)).mapToObj(Term::new).forEach(terms::add);
+    Arrays.stream(under).mapToObj(Term::new).forEach(terms::add);
     this.done = query.after();
   }
 
@@ -114,6 +121,27 @@ final class PageSearch {
       next = found.getLast().id();
     }
     return new Page(List.copyOf(found), next);
+  }
+
+  static OptionalLong confirmationAfter(HistoryView view, long recovery, long after, long through) {
+    Query query = new Query(Query.EVERYONE, null, null, after, 1).includingHolds();
+    List<Revoke> found = new ArrayList<>();
+    PageSearch search =
+        new PageSearch(
+            view,
+            query,
+            Postings.termsOf(Query.EVERYONE),
+            (_, step) -> {
+              if (step.target().equals(Query.EVERYONE)) {
+                found.add(step);
+              }
+            });
+    search.runUntil(Math.min(through, view.head.position()), () -> !found.isEmpty());
+    // Whatever else names nobody belongs to a later recovery.
+    return found.stream()
+        .filter(step -> step.hold() != null && step.hold().closes() == recovery)
+        .mapToLong(Revoke::id)
+        .findFirst();
   }
 
   /** Hands over a page's finds, and returns what to search after next, or null at the end. */
@@ -136,7 +164,11 @@ final class PageSearch {
 
   /** Hands over every find up to a position, and reads each term's records once. */
   void runToEnd(long end) {
-    while (done < end) {
+    runUntil(end, () -> false);
+  }
+
+  private void runUntil(long end, BooleanSupplier enough) {
+    while (done < end && !enough.getAsBoolean()) {
       found = 0;
       step(view.head.eraOfPosition(done + 1), end);
     }

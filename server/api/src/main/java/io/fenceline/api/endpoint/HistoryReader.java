@@ -64,9 +64,11 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
                         : NOT_FOUND.because("there is no receipt " + id)));
   }
 
-  private static FencelineException perhapsDropped(long id) {
+  private FencelineException perhapsDropped(long id) {
     return NOT_FOUND.because(
-        "the cluster has no receipt %d now, but it was restored from a backup, and so has lost any that were made after that backup"
+        (history.recoveries().isEmpty()
+                ? "the cluster has no receipt %d now, but it was restored from a backup, and so has lost any that were made after that backup"
+                : "the cluster has no receipt %d now, but it was recovered after it lost its majority, and so has lost any that were made in a gap of its history")
             .formatted(id));
   }
 

@@ -1,5 +1,9 @@
 package io.fenceline.api.endpoint;
 
+import static java.util.Comparator.naturalOrder;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.api.endpoint.GrantPast.Known;
 import io.fenceline.base.Texts;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.HistoryGap;
@@ -7,118 +11,202 @@ import io.fenceline.client.ListedGrant;
 import io.fenceline.client.StillLive;
 import io.fenceline.history.Endings;
 import io.fenceline.history.History;
+import io.fenceline.history.HoldSteps;
 import io.fenceline.history.Page;
 import io.fenceline.history.Query;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.receipt.HoldStep.Action;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Answers questions about one patient from the ledger and the history together. Its methods block.
- *
- * @param listing all of the patient's grants, as of an event that the history holds
- */
-record PatientGrants(History receipts, String patient, Answer listing) {
-  /** A search's page, in the form of {@code Search.Page} in the Java client. */
-  record Found(
-      List<Receipt> receipts,
-      @Nullable Long next,
-      List<ListedGrant> grants,
-      @Nullable List<Long> unaffectedBy) {}
+/** Answers questions about one patient from the ledger and the history together. It blocks. */
+final class PatientGrants {
+  /** A grant's holds came after it was given. This allows for clocks that were set back since. */
+  private static final Duration CLOCK_SLACK = Duration.ofDays(30);
+
+  private final History history;
+  private final String patient;
+  private final Answer listing;
+  private final List<ListedGrant> listed;
+
+  /** Takes all of the patient's grants, as of an event that the history holds. */
+  PatientGrants(History history, String patient, Answer listing) {
+    this.history = history;
+    this.patient = patient;
+    this.listing = listing;
+    this.listed = GrantEndpoints.listed(patient, listing);
+  }
 
   /**
    * Of the grants to one app, or to all if that is empty. A spelling with live grants is named
    * before {@code other}.
    */
   GrantHistory history(String app, @Nullable StillLive other) {
-    return history(new Target(patient, app, ""), other);
+    List<Integer> places = placesOf(new Target(patient, app, ""));
+    List<Integer> stopped =
+        places.stream().filter(i -> !listed.get(i).live() || listed.get(i).hold() != null).toList();
+    Pasts pasts = new Pasts(stopped, givenSince(stopped));
+    GrantStatuses statuses = new GrantStatuses(pasts.records, pasts.holdsOmittedThrough);
+    List<GrantHistory.Entry> grants = new ArrayList<>();
+    for (int i : places) {
+      ListedGrant grant = listed.get(i);
+      Endings.OfGrant ended = pasts.endings.grants().get(i);
+      grants.add(
+          new GrantHistory.Entry(
+              grant.target(),
+              grant.epoch(),
+              grant.live(),
+              grant.ends(),
+              ended.certain(),
+              ended.perhaps(),
+              ended.restores(),
+              grant.hold(),
+              statuses.of(grant, pasts.of(i))));
+    }
+    Set<Long> named = pasts.endingsOf(places);
+    List<HistoryGap> restores = RestoreEndpoints.gaps(listing, history);
+    return new GrantHistory(
+        grants.isEmpty() && restores.isEmpty(),
+        grants,
+        pasts.endings.receipts().stream().filter(each -> named.contains(each.id())).toList(),
+        grants.isEmpty() ? null : pasts.endings.omittedThrough(),
+        RevokeReplies.stillLive(listing).stream().findAny().orElse(other),
+        restores.isEmpty() ? null : restores);
   }
 
   /**
-   * With an app, this keeps every revoke of that whole app, since callers ask it whether a consent
+   * With an app, this keeps every receipt of that whole app, since callers ask it whether a consent
    * that comes late has been overtaken.
    */
   Found search(Query query) {
     Target asked = query.target();
     boolean anyApp = asked.app().isEmpty();
     Page page =
-        receipts.search(
+        history.search(
             anyApp ? query.withAppsOf(listing.getListedList()) : query, listing.getPosition());
-    List<Long> unaffectedBy = unaffectedBy(page.receipts(), asked);
-    Target everyScope = new Target(patient, asked.app(), "");
+    List<Receipt> wide =
+        page.receipts().stream().filter(each -> each.target().patient().isEmpty()).toList();
+    Map<Long, Known> affected = wide.isEmpty() ? Map.of() : affected(wide, placesOf(asked));
+    List<Long> perhaps = ids(wide, affected, Known.PERHAPS);
     return new Found(
-        page.receipts().stream().filter(r -> !anyApp || !unaffectedBy.contains(r.id())).toList(),
+        page.receipts().stream().filter(r -> !anyApp || affected.get(r.id()) != Known.NO).toList(),
         page.next(),
-        GrantEndpoints.listed(patient, listing).stream()
-            .filter(grant -> covers(everyScope, grant.target()))
-            .toList(),
-        anyApp ? null : unaffectedBy);
+        placesOf(new Target(patient, asked.app(), "")).stream().map(listed::get).toList(),
+        anyApp ? null : ids(wide, affected, Known.NO),
+        perhaps.isEmpty() ? null : perhaps,
+        null);
   }
 
-  private List<Long> unaffectedBy(List<Receipt> page, Target asked) {
-    List<Long> ids =
-        new ArrayList<>(
-            page.stream()
-                .filter(r -> r.target().patient().isEmpty() && r.action().revokes())
-                .map(Receipt::id)
-                .toList());
-    if (!ids.isEmpty()) {
-      GrantHistory history = history(asked, null);
-      Long omitted = history.omittedThrough();
-      Set<Long> named = named(history.grants());
-      ids.removeIf(id -> named.contains(id) || (omitted != null && id <= omitted));
-    }
-    return ids;
+  private static List<Long> ids(List<Receipt> wide, Map<Long, Known> affected, Known known) {
+    return wide.stream().map(Receipt::id).filter(id -> affected.get(id) == known).toList();
   }
 
-  private GrantHistory history(Target asked, @Nullable StillLive other) {
-    Endings endings = receipts.endings(patient, listing, Ledger.EPOCHS_SKIPPED_BY_RESTORE);
-    List<ListedGrant> listed = GrantEndpoints.listed(patient, listing);
-    List<GrantHistory.Entry> grants = new ArrayList<>();
-    for (int i = 0; i < listed.size(); i++) {
-      ListedGrant grant = listed.get(i);
-      Endings.OfGrant ended = endings.grants().get(i);
-      if (covers(asked, grant.target())) {
-        grants.add(
-            new GrantHistory.Entry(
-                grant.target(),
-                grant.epoch(),
-                grant.live(),
-                grant.ends(),
-                ended.certain(),
-                ended.perhaps(),
-                ended.restores(),
-                grant.hold()));
+  /** Whether each of these receipts, which name no patient, ended or held one of these grants. */
+  private Map<Long, Known> affected(List<Receipt> wide, List<Integer> places) {
+    boolean anyHold = wide.stream().anyMatch(each -> !each.action().revokes());
+    Pasts pasts = new Pasts(anyHold ? places : List.of(), null);
+    Set<Long> named = pasts.endingsOf(places);
+    Long omitted = places.isEmpty() ? null : pasts.endings.omittedThrough();
+    Map<String, List<GrantPast>> byApp = new HashMap<>();
+    for (int i : anyHold ? places : List.<Integer>of()) {
+      GrantPast past = pasts.of(i);
+      for (String app : List.of("", listed.get(i).target().app())) {
+        byApp.computeIfAbsent(app, _ -> new ArrayList<>()).add(past);
       }
     }
-    Set<Long> named = named(grants);
-    List<HistoryGap> restores = RestoreEndpoints.gaps(listing);
-    return new GrantHistory(
-        grants.isEmpty() && restores.isEmpty(),
-        grants,
-        endings.receipts().stream().filter(receipt -> named.contains(receipt.id())).toList(),
-        grants.isEmpty() ? null : endings.omittedThrough(),
-        RevokeReplies.stillLive(listing).stream().findAny().orElse(other),
-        restores.isEmpty() ? null : restores);
-  }
-
-  private static Set<Long> named(List<GrantHistory.Entry> grants) {
-    Set<Long> ids = new HashSet<>();
-    for (GrantHistory.Entry grant : grants) {
-      ids.addAll(grant.endedBy());
-      ids.addAll(grant.perhapsEndedBy());
+    Map<Long, Known> affected = new HashMap<>();
+    for (Receipt receipt : wide) {
+      Receipt subject =
+          receipt.action() == Action.LIFT
+              ? pasts.records.receipt(requireNonNull(receipt.hold()).closes())
+              : receipt;
+      Known known;
+      if (named.contains(subject.id())) {
+        known = Known.YES;
+      } else if (omitted != null && subject.id() <= omitted) {
+        known = Known.PERHAPS;
+      } else if (subject.action().revokes()) {
+        known = Known.NO;
+      } else {
+        known =
+            byApp.getOrDefault(Texts.canonical(subject.target().app()), List.of()).stream()
+                .map(past -> past.wasLiveAt(subject))
+                .max(naturalOrder())
+                .orElse(Known.NO);
+      }
+      affected.put(receipt.id(), known);
     }
-    return ids;
+    return affected;
   }
 
-  private static boolean covers(Target asked, Target grant) {
-    return (asked.app().isEmpty() || Texts.canonical(asked.app()).equals(grant.app()))
-        && (asked.scope().isEmpty() || Texts.canonicalScope(asked.scope()).equals(grant.scope()));
+  /** A time before any of these grants was last given, or null if none is known. */
+  private @Nullable Instant givenSince(List<Integer> places) {
+    long millis =
+        places.stream()
+            .mapToLong(i -> listing.getListed(i).getRecord().getGrantedMillis())
+            .min()
+            .orElse(0);
+    return millis == 0 ? null : Instant.ofEpochMilli(millis).minus(CLOCK_SLACK);
+  }
+
+  private List<Integer> placesOf(Target asked) {
+    String app = Texts.canonical(asked.app());
+    String scope = Texts.canonicalScope(asked.scope());
+    return IntStream.range(0, listed.size())
+        .filter(i -> app.isEmpty() || app.equals(listed.get(i).target().app()))
+        .filter(i -> scope.isEmpty() || scope.equals(listed.get(i).target().scope()))
+        .boxed()
+        .toList();
+  }
+
+  /** The endings of every grant, and the holds since some time of those that need them. */
+  private final class Pasts {
+    final Endings endings = history.endings(patient, listing, Ledger.EPOCHS_SKIPPED_BY_RESTORE);
+    final PastRecords records = new PastRecords(history, listing.getPosition(), endings.receipts());
+    final @Nullable Long holdsOmittedThrough;
+    private final Map<Integer, List<Revoke>> steps = new HashMap<>();
+
+    Pasts(List<Integer> withHolds, @Nullable Instant since) {
+      HoldSteps found =
+          history.holdSteps(
+              patient,
+              withHolds.stream().map(listing::getListed).toList(),
+              since,
+              listing.getPosition());
+      for (int i = 0; i < withHolds.size(); i++) {
+        steps.put(withHolds.get(i), found.grants().get(i));
+      }
+      holdsOmittedThrough = found.omittedThrough();
+    }
+
+    GrantPast of(int place) {
+      return new GrantPast(
+          records,
+          listing.getListed(place),
+          endings.grants().get(place),
+          endings.restoredAt().get(place),
+          steps.getOrDefault(place, List.of()));
+    }
+
+    Set<Long> endingsOf(List<Integer> places) {
+      Set<Long> ids = new HashSet<>();
+      for (int i : places) {
+        ids.addAll(endings.grants().get(i).certain());
+        ids.addAll(endings.grants().get(i).perhaps());
+      }
+      return ids;
+    }
   }
 }

@@ -88,7 +88,7 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
         new Hold(
             id,
             RevokeReplies.named(Target.getDefaultInstance()),
-            "recovery-" + id,
+            Recovered.caseOf(id),
             "%,d recovered grants are unconfirmed; see 'fenceline recover status'"
                 .formatted(state.getUnconfirmed()),
             "(recovery)",

@@ -12,11 +12,14 @@ import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.base.PatientIds;
 import io.fenceline.base.Texts;
+import io.fenceline.client.Hold;
 import io.fenceline.client.StillLive;
 import io.fenceline.history.Query;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.receipt.HoldStep.Action;
+import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import io.vertx.core.Future;
 import java.util.List;
@@ -45,10 +48,42 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
   private Future<Reply> search(ApiCall call) {
     return call.body()
         .map(body -> query(RequestReader.fields(body, SEARCH_FIELDS)))
-        .compose(query ->
-            query.target().patient().isEmpty()
-                ? receipts.answer(call, workers, history -> history.search(query))
-                : about(call, query.target().patient(), patient -> patient.search(query)));
+        .compose(query -> find(call, query))
+        .compose(found -> closed(call, found.receipts()).map(found::with))
+        .compose(found -> call.offload(workers, () -> Reply.json(found)));
+  }
+
+  private Future<Found> find(ApiCall call, Query query) {
+    if (!query.target().patient().isEmpty()) {
+      return about(call, query.target().patient(), patient -> patient.search(query));
+    }
+    return receipts
+        .upToDate(call)
+        .compose(_ -> call.offload(workers, () -> new Found(receipts.history().search(query))));
+  }
+
+  /** A receipt never changes, so only the ledger knows what has become of its hold. */
+  private Future<List<Hold.Closed>> closed(ApiCall call, List<Receipt> page) {
+    List<Long> opened =
+        page.stream()
+            .filter(each -> each.action() == Action.HOLD || each.action() == Action.REVOKE_AND_BAR)
+            .map(Receipt::id)
+            .toList();
+    if (opened.isEmpty()) {
+      return Future.succeededFuture(List.of());
+    }
+    Request.Builder ask = Request.newBuilder();
+    ask.getListHoldsBuilder()
+        .setAfter(Long.MAX_VALUE)
+        .setLimit(opened.size())
+        .addAllClosedOf(opened);
+    return receipts
+        .log()
+        .submit(call, ask)
+        .map(answer ->
+            answer.getClosedList().stream()
+                .map(how -> new Hold.Closed(how.getId(), how.getPosition(), how.getRevoked()))
+                .toList());
   }
 
   public static Query query(RequestFields fields) {
@@ -101,7 +136,7 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
                     about(
                         call,
                         of.getPatient(),
-                        patient -> patient.history(of.getApp(), other.orElse(null)))));
+                        patient -> Reply.json(patient.history(of.getApp(), other.orElse(null))))));
   }
 
   /** The other form of a patient's id, if that has ever granted anything. */
@@ -125,11 +160,12 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
     return receipts.log().submit(call, list);
   }
 
-  private Future<Reply> about(
-      ApiCall call, String patient, Function<PatientGrants, Object> question) {
+  private <T> Future<T> about(ApiCall call, String patient, Function<PatientGrants, T> question) {
     return list(call, patient)
         .compose(listing -> receipts.held(call, listing.getEvent()).map(listing))
-        .map(listing -> new PatientGrants(receipts.history(), patient, listing))
-        .compose(grants -> call.offload(workers, () -> Reply.json(question.apply(grants))));
+        .compose(listing ->
+            call.offload(
+                workers,
+                () -> question.apply(new PatientGrants(receipts.history(), patient, listing))));
   }
 }

@@ -24,15 +24,19 @@
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
  * @typedef {{id: number, target: Receipt["target"], case: string, reason: string, requester: string, placed: string, bar: boolean,
  *   needs_admin: boolean}} Hold
- * @typedef {{id?: number, from?: string, until: string}} Gap with the id of its recovery, if that is the last
- * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
+ * @typedef {{from?: string, until: string, recovery?: Recovered["recovery"], text: string}} Gap
+ * @typedef {{hold: number, by: number, revoked: boolean}} Closed
+ * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[], perhaps_unaffected_by?: number[], closed?: Closed[]}} Page
  * @typedef {Pick<Receipt, "id" | "target" | "known">} Miss
  * @typedef {{revokes: number, pending: number, ended: number, ended_nothing: Miss[], last_stale?: string,
  *   most_absent: number, fully_guarded?: boolean, through: number, more: boolean}} CaseSummary
+ * @typedef {{receipt?: number, text: string}} Remark
+ * @typedef {{state: "live" | "held" | "to_be_revoked" | "revoked", granted_again: boolean, caveat?: string,
+ *   reasons: Remark[], endings: Remark[]}} GrantStatus
  * @typedef {{target: {patient: string, app: string, scope: string}, live: boolean, ends?: string,
- *   ended_by: number[], perhaps_ended_by: number[], ended_by_restores: number, hold?: {id: number, case: string}}} Grant
+ *   ended_by: number[], perhaps_ended_by: number[], status: GrantStatus}} Grant
  * @typedef {{never_granted: boolean, grants: Grant[], receipts: Receipt[], omitted_through?: number,
- *   other_spelling?: {target: {patient: string}, grants: number}, restores?: Gap[]}} GrantHistory
+ *   other_spelling?: {target: {patient: string}, grants: number}}} GrantHistory
  */
 
 const TIMEOUT_MILLIS = 5000;
@@ -97,15 +101,14 @@ export const registry = async (/** @type {number | undefined} */ version = undef
   (await ask(version === undefined ? "v1/registry" : `v1/registry?version=${version}`)).json();
 
 /**
- * The times that restores have dropped from the history, as far as they meet a search's.
+ * The times that restores and recoveries have dropped from the history, as far as they meet a search's.
  * @param {{from?: string, until?: string}} range @returns {Promise<Gap[]>}
  */
 export async function gaps({ from, until }) {
   /** @type {{restores: Gap[]}} */
   const { restores } = await (await ask("v1/restores")).json();
   const inOrder = (/** @type {string=} */ one, /** @type {string=} */ other) => !one || !other || Date.parse(one) <= Date.parse(other);
-  const recovery = restores.length ? (await lastRecovery())?.recovery : undefined;
-  return (recovery ? restores.with(-1, recovery) : restores).filter((gap) => inOrder(from, gap.until) && inOrder(gap.from, until));
+  return restores.filter((gap) => inOrder(from, (gap.recovery ?? gap).until) && inOrder(gap.from, until));
 }
 
 /** Whether a restore came before this receipt, as its id shows. @param {number} id @returns {boolean} */
@@ -118,25 +121,22 @@ export const search = async (query) =>
 /** @param {number} after @param {number} limit @returns {Promise<{holds: Hold[], next?: number}>} */
 export const holds = async (after, limit) => (await ask("v1/holds/list", { after, limit })).json();
 
-/** Every hold and bar over a patient's grants, and what closed each. @param {string} patient @param {string} [app] @returns {Promise<Receipt[]>} */
-export async function holdSteps(patient, app) {
-  const steps = [];
-  for (let after = /** @type {number | undefined} */ (0); after !== undefined; ) {
-    const page = await search({ patient, app, after, limit: 1000 });
-    steps.push(...page.receipts.filter((each) => each.hold));
-    after = page.next;
-  }
-  return steps;
-}
+/** What has closed the hold or bar that a receipt opened. @param {Receipt} receipt @returns {Promise<Closed[]>} */
+export const closed = async (receipt) => (opens(receipt) && (await search({ after: receipt.id - 1, limit: 1 })).closed) || [];
+
+/** Whether it opened a hold or a bar. @param {Receipt} receipt @returns {boolean} */
+export const opens = ({ hold }) => hold?.action === "hold" || hold?.action === "revoke_and_bar";
 
 /** Only a recovery's hold, and the lifts that confirm its grants, name nobody. @param {Pick<Receipt, "target">} receipt @returns {boolean} */
 export const isOfRecovery = ({ target }) => !target.patient && !target.app;
 
-/** @param {Record<string, string>} fields @param {string} key @returns {Promise<Receipt>} */
-export const hold = async (fields, key) => (await ask("v1/holds", fields, TIMEOUT_MILLIS, key)).json();
+/** @param {"holds" | "bars"} kind @param {Record<string, string>} fields @param {string} key @returns {Promise<Receipt>} */
+export const place = async (kind, fields, key) => (await ask(`v1/${kind}`, fields, TIMEOUT_MILLIS, `${kind}-${key}`)).json();
 
-/** @param {"lift" | "revoke"} verb @param {number} id @returns {Promise<Receipt>} */
-export const closeHold = async (verb, id) => (await ask(`v1/holds/${verb}`, { hold: id })).json();
+/** @typedef {"lift" | "revoke" | "revoke?bar=true"} Closing */
+
+/** @param {Closing} how @param {number} id @param {string} reason empty for none @returns {Promise<Receipt>} */
+export const closeHold = async (how, id, reason) => (await ask(`v1/holds/${how}`, { hold: id, reason: reason || undefined })).json();
 
 /** False for a hold and a lift. @param {Pick<Receipt, "hold">} receipt @returns {boolean} */
 export const revokes = (receipt) => receipt.hold?.action !== "hold" && receipt.hold?.action !== "lift";

@@ -10,7 +10,7 @@ import { endedState, GUARDS_UNKNOWN, UNKNOWN } from "./wording.js";
 /**
  * `settled` sums the first stretches, whose receipts are all complete and so are never read again.
  * @typedef {{selection: {case: string, from?: string, until?: string}, settled: CaseSummary, sum?: CaseSummary,
- *   lossy?: boolean, hasHolds?: boolean, error?: string, version?: string, lapses?: number, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
+ *   wider: boolean, lossy?: string, hasHolds?: boolean, error?: string, version?: string, lapses?: number, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
  */
 
 const MISSES_SHOWN = 10;
@@ -22,8 +22,8 @@ const NOTHING = { revokes: 0, pending: 0, ended: 0, ended_nothing: [], most_abse
 let shown;
 
 /** @param {Record<string, string>} query a search's fields @param {() => void} redraw */
-export function selectCase({ id, case: name, from, until }, redraw) {
-  const mine = name && !id ? { selection: { case: name, from, until }, settled: NOTHING, firstMiss: 0 } : undefined;
+export function selectCase({ id, case: name, from, until, patient, app }, redraw) {
+  const mine = name && !id ? { selection: { case: name, from, until }, wider: Boolean(patient || app), settled: NOTHING, firstMiss: 0 } : undefined;
   shown = mine;
   if (!mine) return;
   byId("bundle").onclick = () => save(mine, redraw);
@@ -47,7 +47,8 @@ export async function refreshCase(status) {
       sum = add(sum, await api.caseSummary(mine.selection, sum.through));
       if (!sum.pending) mine.settled = sum;
     } while (sum.more && shown === mine);
-    const lossy = (await api.gaps(mine.selection)).length > 0;
+    const causes = (await api.gaps(mine.selection)).map((gap) => (gap.recovery ? "a recovery" : "a restore"));
+    const lossy = [...new Set(causes)].join(" or ");
     const hasHolds = !sum.revokes && (await api.search({ ...mine.selection, limit: 1 })).receipts.length > 0;
     Object.assign(mine, { sum, lossy, hasHolds, error: undefined, version, lapses });
   } catch (error) {
@@ -74,6 +75,7 @@ export function drawCase(current) {
   byId("case").hidden = !shown;
   if (!shown) return fill("misses", [], row, "");
   const { sum, firstMiss, saving, saved } = shown;
+  show("case-note", shown.wider ? "This total and this bundle are of the whole case, and not only of the patient or app that you named." : "");
   show("case-state", toned(current && (!sum || shown.lapses === api.contact.lapses) ? state(shown) : UNKNOWN));
   show("case-total", sum?.last_stale ? total(shown.selection, sum, sum.last_stale) : "");
   /** @type {HTMLButtonElement} */ (byId("bundle")).disabled = !sum?.revokes || Boolean(saving);
@@ -91,13 +93,13 @@ export function drawCase(current) {
 /** @param {Case} mine @returns {State} */
 function state({ sum, lossy, hasHolds, error }) {
   if (!sum) return error ? { tone: "bad", text: `Cannot add it up: ${error}.` } : { tone: "faint", text: "Counting." };
-  if (!sum.revokes && lossy) return { tone: "warn", text: "No revoke of this case and time is known, but a restore may have lost some." };
+  if (!sum.revokes && lossy) return { tone: "warn", text: `No revoke of this case and time is known, but ${lossy} may have lost some.` };
   if (!sum.revokes && hasHolds) return { tone: "faint", text: "This case has only holds and lifts in this time, and no revoke." };
   if (!sum.revokes) return { tone: "warn", text: "No revoke is of this case and time. A case must be spelled exactly." };
   if (sum.pending) return { tone: "warn", text: `Pending: ${count(sum.pending)} of ${counted(sum.revokes, "receipt")}.` };
   const buts = [
     sum.ended_nothing.length > 0 && `${counted(sum.ended_nothing.length, "revoke")} ended nothing`,
-    lossy && "a restore may have lost some of its revokes",
+    lossy && `${lossy} may have lost some of its revokes`,
     !sum.fully_guarded && (sum.fully_guarded === false ? "some components were not fully guarded" : GUARDS_UNKNOWN),
     sum.most_absent > 0 && `as many as ${counted(sum.most_absent, "declared component")} absent`,
   ].filter(Boolean);

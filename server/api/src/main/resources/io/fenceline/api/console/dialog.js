@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, keep, make, messageOf, show, toned } from "./dom.js";
-import { endedState } from "./wording.js";
+import { closing, endedState } from "./wording.js";
 
 const FOLLOW_MILLIS = 500;
 const dialog = /** @type {HTMLDialogElement} */ (byId("receipt"));
@@ -82,7 +82,9 @@ async function follow(id, mine) {
       const ended = endedState(receipt);
       say("warn", api.revokes(receipt) && ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
       save.disabled = false;
-      // The complete receipt stays on show, and can be saved, if this addition fails.
+      // The complete receipt stays on show, and can be saved, if these additions fail.
+      const [closed] = await api.closed(receipt).catch(() => []);
+      if (closed && mine === opening) say("warn", `A receipt never changes, but ${closing(closed, receipt)}.`);
       if (api.hasRollCall(receipt)) await addRollCall(id, mine).catch(() => undefined);
       return;
     }

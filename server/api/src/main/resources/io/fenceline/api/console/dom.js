@@ -2,7 +2,7 @@
 
 /**
  * @typedef {string | Node} Content
- * @typedef {"good" | "warn" | "bad" | "faint"} Tone
+ * @typedef {"good" | "warn" | "bad" | "held" | "faint"} Tone
  * @typedef {{tone: Tone, text: string}} State
  * @typedef {{key: string | number, cells: Content[]}} Row
  */

@@ -5,7 +5,7 @@
 import * as api from "./api.js";
 import { receiptLink } from "./dialog.js";
 import { byId, count, counted, duration, fill, make, messageOf, show, toned } from "./dom.js";
-import { absentState, componentState, currentHosts, hostState, nodeState, silent, UNKNOWN, weakness, withWeakness } from "./wording.js";
+import { absentState, componentState, currentHosts, hostState, nodeState, silent, stoppedGrant, UNKNOWN, weakness, withWeakness } from "./wording.js";
 
 const REGISTRY_REFRESH_MILLIS = 3000;
 const LINKS_SHOWN = 8;
@@ -99,7 +99,7 @@ function drawComponents(status, current) {
   }));
   const present = [...members.values()].map((member) => ({
     member,
-    state: withWeakness(member, componentState(tables.get(member.table), laggards.get(member.number))),
+    state: withWeakness(member, componentState(status, tables.get(member.table), laggards.get(member.number))),
   }));
   const rows = [...lacking, ...present]
     .filter(({ member: m }) => `${m.name} ${m.kind} ${m.owner} ${m.host}`.toLowerCase().includes(filter))
@@ -141,7 +141,7 @@ function holdersOn(status, host) {
     const who = members.get(key)?.name ?? `component ${key}`;
     if (held.length) {
       const links = make("span", {}, ...held.slice(0, LINKS_SHOWN).map(receiptLink));
-      return [{ key, cells: [who, host.host, "It is still inside an effect on the revoked grant.", links] }];
+      return [{ key, cells: [who, host.host, `It is still inside an effect on the ${stoppedGrant(status)}.`, links] }];
     }
     return cause || through >= status.position
       ? []

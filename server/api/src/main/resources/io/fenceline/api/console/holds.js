@@ -1,4 +1,4 @@
-// The open holds and bars, and the form that places, lifts or revokes one.
+// The open holds and bars, and what places, lifts or revokes one.
 
 /** @import {Hold, Status} from "./api.js" */
 /** @import {Row} from "./dom.js" */
@@ -28,10 +28,24 @@ export function startHolds(afterQuestion) {
   form.onsubmit = async (event) => {
     event.preventDefault();
     const fields = Object.fromEntries(Object.entries(fieldsOf(form)).map(([name, value]) => [name.replace("hold-", ""), value]));
-    if (!fields.patient && !fields.app) return show("holds-error", "Name a patient or an app.");
-    if (await act(`Stop ${access(fields)}, until this hold is lifted?`, () => api.hold(fields, key))) form.reset();
+    const bar = event.submitter?.id === "bar";
+    const refusal = whyNot(fields, bar);
+    if (refusal) return show("holds-error", refusal);
+    const question = bar ? barQuestion(fields) : `Stop ${access(fields)}, until this hold is lifted?`;
+    if (await act(confirm(question), () => api.place(bar ? "bars" : "holds", fields, key))) form.reset();
   };
 }
+
+/** What the node would refuse, so that nobody is asked in vain. @param {Hold["target"]} target @param {boolean} bar @returns {string} */
+function whyNot({ patient, app, scope }, bar) {
+  if (bar && (patient || scope || !app)) return "Only a whole app can be barred, so name an app and nothing else.";
+  if (!patient && !app) return "Name a patient or an app.";
+  if (scope && !(patient && app)) return "A scope needs both a patient and an app.";
+  return patient || api.hasRole("admin") ? "" : "Holding a whole app needs the role admin, which this token lacks.";
+}
+
+/** @param {Hold["target"]} target @returns {string} */
+const barQuestion = (target) => `Revoke ${access(target)}, and bar the app from new grants? The revoke cannot be undone.`;
 
 const hasMore = () => (listing.holds?.length ?? 0) > MAX_ROWS;
 
@@ -62,6 +76,8 @@ export async function refreshHolds(status) {
 /** @param {Status} status @param {boolean} current */
 export function drawHolds(status, current) {
   const { holds } = status;
+  form.hidden = !api.hasRole("revoke");
+  byId("bar").hidden = !api.hasRole("admin");
   const listed = current && listing.lapses === api.contact.lapses ? (listing.holds ?? []) : [];
   const oldest = holds?.oldest ? `, the oldest for ${age(holds.oldest)}` : "";
   show("holds-note", current && holds?.open ? `${kinds(holds.open, listed)} open${oldest}` : "");
@@ -94,11 +110,13 @@ function ifEmpty({ stage, open }, recovering) {
 
 /** @param {Hold} hold @returns {Row} */
 function row({ id, target, bar, placed, case: name, reason, requester, needs_admin: needsAdmin }) {
-  /** @param {"lift" | "revoke"} verb @param {string} label @param {string} question */
-  const button = (verb, label, question) =>
-    make("button", { className: "link", ariaLabel: `${label} hold ${id}`, onclick: () => act(question, () => api.closeHold(verb, id)) }, label);
+  /** @param {api.Closing} how @param {string} label @param {string} question */
+  const button = (how, label, question) =>
+    make("button", { className: "link", ariaLabel: `${label} hold ${id}`, onclick: () => closeHold(how, id, question) }, label);
+  const mayRevoke = !bar && (target.patient || api.hasRole("admin"));
   const buttons = [button("lift", "Lift", `Lift ${bar ? "bar" : "hold"} ${id}, on ${access(target)}?`)];
-  if (!bar) buttons.push(button("revoke", "Revoke", `Revoke ${access(target)}? That cannot be undone.`));
+  if (mayRevoke) buttons.push(button("revoke", "Revoke", `Revoke ${access(target)}? That cannot be undone.`));
+  if (mayRevoke && !target.patient) buttons.push(button("revoke?bar=true", "Bar", barQuestion(target)));
   const cells = [receiptLink(id), bar ? "bar" : "hold", age(placed), ...targetCells(target), named(name), named(reason), requester];
   const mayClose = api.hasRole("revoke") && (!needsAdmin || api.hasRole("admin"));
   return { key: id, cells: [...cells, make("span", {}, ...(mayClose ? buttons : []))] };
@@ -110,9 +128,14 @@ function access(target) {
   return `the access of ${part("app")} to ${part("patient")}, in ${part("scope")}`;
 }
 
-/** Asks first, and shows the receipt. @param {string} question @param {() => Promise<api.Receipt>} request @returns {Promise<boolean>} */
-async function act(question, request) {
-  const agreed = confirm(question);
+/** @param {api.Closing} how @param {number} id @param {string} question */
+function closeHold(how, id, question) {
+  const reason = prompt(`${question}\n\nThe reason, if you want one in the receipt:`);
+  void act(reason !== null, () => api.closeHold(how, id, reason?.trim() ?? ""));
+}
+
+/** Follows a question, and shows the receipt. @param {boolean} agreed @param {() => Promise<api.Receipt>} request @returns {Promise<boolean>} */
+async function act(agreed, request) {
   onAnswered();
   if (!agreed) return false;
   show("holds-error", "");

@@ -8,11 +8,11 @@ import { receiptLink } from "./dialog.js";
 import { byId, duration, fieldsOf, fill, messageOf, recoveredCells, show, targetCells, toned } from "./dom.js";
 import { weakGuardsAt } from "./fleet.js";
 import { drawPatient } from "./patient.js";
-import { endedOfSearch, endedState, liveAgain, missing, outcome } from "./wording.js";
+import { endedOfSearch, endedState, liveAgain, outcome } from "./wording.js";
 
 /**
  * A question, and its last answer. One that has been replaced is no longer drawn, however late it is answered.
- * @typedef {Page & {history?: GrantHistory, steps?: Receipt[], gaps?: Gap[]}} Answer
+ * @typedef {Page & {history?: GrantHistory, gaps?: Gap[]}} Answer
  * @typedef {{ask: (status: Status) => Promise<Answer>, page?: Answer, error?: string, version?: string, lapses?: number, busy?: boolean}} Listing
  */
 
@@ -72,15 +72,16 @@ function listing(fields, after) {
     async ask() {
       if (id && Object.keys(fields).length > 1) throw new Error("an id names one receipt, so clear the other fields");
       if (from && until && Date.parse(from) >= Date.parse(until)) throw new Error('"From" must be before "Until"');
-      if (id) return { receipts: [await api.receipt(id)] };
+      if (id) {
+        const receipt = await api.receipt(id);
+        return { receipts: [receipt], closed: await api.closed(receipt) };
+      }
       // A patient's grants are shown for all time, whatever the range.
       const gaps = await api.gaps(patient ? {} : { from, until });
       const page = { ...(await fullPage(fields, after, () => shown === this)), gaps };
       if (!patient) return page;
       // Asked second, so that it reflects every revoke on the page.
-      const history = await api.grantHistory(patient, app);
-      const held = [...history.grants, ...history.receipts].some((each) => each.hold);
-      return { ...page, history, steps: held ? await api.holdSteps(patient, app) : [] };
+      return { ...page, history: await api.grantHistory(patient, app) };
     },
   };
 }
@@ -92,14 +93,23 @@ function listing(fields, after) {
 async function fullPage(fields, start, isWanted) {
   /** @type {Receipt[]} */
   const found = [];
+  /** @type {Page[]} */
+  const pages = [];
   /** @type {number | undefined} */
   let after = start;
   while (after !== undefined && found.length <= PAGE && isWanted()) {
     const page = await api.search({ ...fields, after, limit: PAGE + 1 - found.length });
     found.push(...page.receipts.filter((receipt) => receipt.hold || !page.unaffected_by?.includes(receipt.id)));
+    pages.push(page);
     after = page.next;
   }
-  return { receipts: found.slice(0, PAGE), next: found.length > PAGE ? found[PAGE - 1].id : undefined };
+  return {
+    receipts: found.slice(0, PAGE),
+    next: found.length > PAGE ? found[PAGE - 1].id : undefined,
+    unaffected_by: pages.flatMap((page) => page.unaffected_by ?? []),
+    perhaps_unaffected_by: pages.flatMap((page) => page.perhaps_unaffected_by ?? []),
+    closed: pages.flatMap((page) => page.closed ?? []),
+  };
 }
 
 /** Reads again whatever may have changed. @param {Status} status @param {() => void} onAnswer */
@@ -111,7 +121,7 @@ export function refreshReceipts(status, onAnswer) {
 /** @param {Listing} each @param {Status} status @returns {Promise<boolean>} */
 async function refresh(each, status) {
   const version = api.receiptsVersion(status);
-  const settled = each !== latest && each.page?.next !== undefined && each.page.receipts.every((r) => r.completed);
+  const settled = each !== latest && each.page?.next !== undefined && each.page.receipts.every((r) => r.completed && !api.opens(r));
   const { lapses } = api.contact;
   // A grant can be granted again, or get another end, without any receipt.
   if (each.busy || ((settled || each.version === version) && !each.page?.history && each.lapses === lapses)) return false;
@@ -137,12 +147,12 @@ export function drawReceipts(status, confirmed) {
     drawn = found;
   }
   const history = shown.page?.history;
-  drawPatient(history, { steps: shown.page?.steps ?? [], recovering: Boolean(api.unfinishedRecovery(status)) }, query, current);
+  drawPatient(history, query, current);
   drawCase(confirmed);
   byId("found").hidden = byId("patient").hidden && byId("case").hidden;
   fill("receipts", drawn, (receipt) => row(receipt, history, current), ifEmpty(status, current));
   show("search-error", shown !== latest && shown.error ? `Cannot search: ${shown.error}.` : "");
-  show("search-note", shown.page ? [caveat(current), ...(shown.page.gaps ?? []).map(missing)].join(" ").trim() : "");
+  show("search-note", shown.page ? [caveat(current), ...(shown.page.gaps ?? []).map((gap) => gap.text)].join(" ").trim() : "");
 
   const more = byId("more");
   const focused = document.activeElement === more;
@@ -170,9 +180,10 @@ function caveat(current) {
 function row(receipt, history, current) {
   const grants = (history?.grants ?? []).filter(({ target }) => !query.scope || wordsOf(target.scope) === wordsOf(query.scope));
   const wider = history && api.revokes(receipt) && /** @type {const} */ (["patient", "app", "scope"]).some((part) => query[part] && !receipt.target[part]);
-  const ended = wider ? endedOfSearch(receipt, grants, history.omitted_through) : endedState(receipt);
+  const ended = wider ? endedOfSearch(receipt, grants, history.omitted_through) : endedOrHeld(receipt);
   const again = receipt.completed ? liveAgain(grants.filter((grant) => mayHaveEnded(receipt, grant))) : "";
-  const verdict = outcome(receipt, current, weakGuardsAt(receipt.registry_version), again);
+  const closed = shown.page?.closed?.find(({ hold }) => hold === receipt.id);
+  const verdict = outcome(receipt, current, weakGuardsAt(receipt.registry_version), again, closed);
   const millis = api.took(receipt);
   const cells = [
     receiptLink(receipt.id),
@@ -185,6 +196,14 @@ function row(receipt, history, current) {
     millis === undefined ? "" : duration(millis),
   ];
   return { key: receipt.id, cells };
+}
+
+/** A hold that names no patient may have covered nothing of this one. @param {Receipt} receipt @returns {import("./dom.js").State} */
+function endedOrHeld(receipt) {
+  const { tone, text } = endedState(receipt);
+  if (shown.page?.unaffected_by?.includes(receipt.id)) return { tone, text: `${text}, and of none that you searched for` };
+  const doubted = shown.page?.perhaps_unaffected_by?.includes(receipt.id);
+  return { tone, text: doubted ? `${text}, and perhaps of none that you searched for` : text };
 }
 
 /** @param {Receipt} receipt @param {Grant} grant @returns {boolean} */

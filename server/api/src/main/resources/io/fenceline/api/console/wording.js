@@ -1,15 +1,12 @@
 // What the console says about receipts, components, hosts, log nodes and the whole. It claims only what the API's data shows.
 
-/** @import {Absent, Gap, Grant, Host, Laggard, LogNode, Member, Receipt, Status} from "./api.js" */
+/** @import {Absent, Closed, Grant, Host, Laggard, LogNode, Member, Receipt, Status} from "./api.js" */
 /** @import {State} from "./dom.js" */
 import { followsRestore, isOfRecovery, unfinishedRecovery } from "./api.js";
 import { count, counted, duration, utc } from "./dom.js";
 
 /** Agents renew several times a second. */
 const SILENT_MILLIS = 1000;
-
-/** Who revokes a grant at its end. No token can have this name. */
-const END_DATE = "(end date)";
 
 export const GUARDS_UNKNOWN = "it is not known whether every component had a full guard";
 
@@ -39,63 +36,6 @@ export function endedState({ id, known, ended, hold }) {
   return ended === 0 ? { tone: "warn", text: "nothing: no live grant" } : { tone: "faint", text: "not recorded" };
 }
 
-/** @param {Gap} gap @returns {string} */
-export function missing({ id, from, until }) {
-  // Rounded up, since the claim must hold.
-  const end = utc(new Date(Date.parse(until) + 1000).toISOString());
-  const when = from ? `between ${utc(from)} and ${end}` : `for some time before ${end}`;
-  return `The cluster was ${id ? "recovered after it lost its majority" : "restored from a backup"}, so nothing is known of grants and revokes ${when}.`;
-}
-
-/**
- * @param {NonNullable<Grant["hold"]>} hold the one that a lookup names @param {Receipt[]} open every hold over the grant
- * @param {boolean} inDoubt whether the grant may be one that a recovery has not confirmed @returns {State}
- */
-export function heldState(hold, open, inDoubt) {
-  const holds = open.map((each) => `hold ${each.id} of case "${each.case}", since ${utc(each.accepted.latest)}`);
-  if (!open.some((each) => each.id === hold.id)) holds.push(`hold ${hold.id} of case "${hold.case}"`);
-  const revoked = inDoubt ? "unless it is confirmed, it may have been revoked in the recovery's gap" : "not revoked";
-  return { tone: "warn", text: `ON HOLD, and ${revoked}: ${holds.join("; ")}` };
-}
-
-/**
- * Green means that access has stopped. This is for a grant that no hold has stopped.
- * @param {Grant} grant @param {boolean} pending @param {Member[] | undefined} weak as for the `outcome` of its last revoke @returns {State}
- */
-export function grantState({ live, ends, ended_by, ended_by_restores }, pending, weak) {
-  if (!live && pending) return { tone: "warn", text: "revoked, receipt pending" };
-  if (!live && weak?.length === 0) return { tone: "good", text: "revoked" };
-  if (!live) return { tone: "warn", text: `revoked, but ${weak ? `${counted(weak.length, "component")} not fully guarded` : GUARDS_UNKNOWN}` };
-  const until = ends ? ` until ${utc(ends)}` : "";
-  return { tone: "warn", text: `LIVE${until}${ended_by.length || ended_by_restores ? ", granted again" : ""}` };
-}
-
-/**
- * How a receipt's revoke came to end a grant, and when. Nothing marks a revoke that repeats a lost one under its own case.
- * @param {Receipt} receipt @param {boolean} followsGap whether it is the grant's first since a recovery @returns {string}
- */
-export function ending(receipt, followsGap) {
-  const { accepted, case: name = "" } = receipt;
-  if (/^recovery-\d+$/.test(name)) return `a revoke from the recovery's gap, which was repeated at ${utc(accepted.latest)}`;
-  if (/^recovery-\d+-unconfirmed$/.test(name)) return `a revoke at ${utc(accepted.latest)}, as nobody had confirmed the grant after the recovery`;
-  return cause(receipt) + (followsGap ? ", unless it had already been revoked in the recovery's gap" : "");
-}
-
-/** @param {Receipt} receipt @returns {string} */
-function cause({ target, requester, requested, accepted }) {
-  if (requester !== END_DATE) return `a revoke of ${reach(target)}, at ${utc(accepted.latest)}`;
-  // Grants that end together share a request, whose time spans their dates.
-  const [first, last] = [utc(requested.earliest), utc(requested.latest)];
-  return first === last ? `its end date, ${first}` : `its end date, between ${first} and ${last}`;
-}
-
-/** @param {Receipt["target"]} target @returns {string} */
-function reach(target) {
-  if (!target.patient) return "the whole app";
-  if (!target.app) return "the whole patient";
-  return target.scope ? "this grant" : "all of the patient's grants to this app";
-}
-
 /**
  * What a revoke that is wider than the search ended of it. The receipt's own count has other grants in it too.
  * @param {Receipt} receipt @param {Grant[]} grants those that were searched for
@@ -113,7 +53,7 @@ export function endedOfSearch({ id }, grants, omittedThrough = 0) {
 export function liveAgain(ended) {
   const live = ended.filter((grant) => grant.live).length;
   if (!live) return "";
-  const held = ended.filter((grant) => grant.live && grant.hold).length;
+  const held = ended.filter((grant) => grant.status.state === "held").length;
   if (held && ended.length === 1) return "the grant was given again, and is on hold";
   if (held) return `${count(live)} of its ${count(ended.length)} grants ${live === 1 ? "was" : "were"} given again, with ${count(held)} on hold`;
   return ended.length === 1 ? "the grant is live now" : `${count(live)} of its ${count(ended.length)} grants ${live === 1 ? "is" : "are"} live now`;
@@ -121,16 +61,17 @@ export function liveAgain(ended) {
 
 /**
  * @param {Receipt} receipt @param {boolean} current @param {Member[] | undefined} weak its components that were not fully guarded, if that is known
- * @param {string} again as `liveAgain` gives it @returns {State}
+ * @param {string} again as `liveAgain` gives it @param {Closed} [closed] what has closed its hold or bar @returns {State}
  */
-export function outcome(receipt, current, weak, again) {
+export function outcome(receipt, current, weak, again, closed) {
   const { total } = receipt.counts;
   if (!receipt.completed) return { tone: "warn", text: current ? "pending" : "pending when last seen" };
   const action = receipt.hold?.action;
   if (action === "lift") return { tone: "faint", text: lifted(receipt) };
   const buts = [
     again,
-    action === "hold" && "access stops only while the hold is open",
+    action === "hold" && !closed && "access stops only while the hold is open",
+    closed && closing(closed, receipt),
     endedState(receipt).tone === "warn" && "it ended nothing",
     receipt.absent && absent(receipt.absent, receipt.format < 4 ? "up to" : "at least"),
     !total && "no component was registered",
@@ -141,6 +82,13 @@ export function outcome(receipt, current, weak, again) {
   const verdict = buts.length ? `complete, but ${buts.join(", and ")}` : `complete: all ${count(total)} stopped their guarded work`;
   return { tone: buts.length || remarks.length ? "warn" : "good", text: [verdict, ...remarks, ...barred].join("; ") };
 }
+
+/** @param {Closed} closed @param {Receipt} receipt the one that opened it @returns {string} */
+export const closing = ({ by, revoked }, { hold }) =>
+  `the ${hold?.action === "hold" ? "hold" : "bar"} has since ${revoked ? "become a revoke," : "been lifted"} by receipt ${by}`;
+
+/** Work on a hold's grant goes on once that is lifted, so with none open, only a revoke can wait for it. @param {Status} status @returns {string} */
+export const stoppedGrant = (status) => (status.holds?.open || unfinishedRecovery(status) ? "held or revoked grant" : "revoked grant");
 
 /** A lift does not say whether it closed a bar, under which no grant is live. @param {Receipt} receipt @returns {string} */
 function lifted(receipt) {
@@ -184,12 +132,12 @@ export function hostState(host) {
 
 /**
  * A higher rank is listed first. Nothing here shows that a component is running, so none is called well.
- * @param {Host | undefined} host @param {Laggard | undefined} laggard @returns {State & {rank: number}}
+ * @param {Status} status @param {Host | undefined} host @param {Laggard | undefined} laggard @returns {State & {rank: number}}
  */
-export function componentState(host, laggard) {
+export function componentState(status, host, laggard) {
   if (!host) return { rank: 0, tone: "faint", text: "gone" };
   if (host.lease_expired) return { rank: 2, ...CAUSES.lease_expired };
-  if (laggard?.held.length) return { rank: 4, tone: "warn", text: "in an effect on a revoked grant" };
+  if (laggard?.held.length) return { rank: 4, tone: "warn", text: `in an effect on a ${stoppedGrant(status)}` };
   if (laggard?.cause) return { rank: 3, ...causeState(laggard.cause) };
   if (silent(host)) return { rank: 2, tone: "warn", text: "its host is silent" };
   return { rank: 1, tone: "faint", text: laggard ? "catching up" : "no revoke waits for it" };
@@ -271,7 +219,7 @@ export function headlines(status, weak) {
     [down > 0 && spare === 0, "bad", `${unreachable}: one more stops everything`],
     [Boolean(status.absent), "bad", status.absent ? `${absent(status.absent)}: no receipt covers them` : ""],
     [Boolean(recovery), "warn", `A recovery is unfinished, and holds ${counted(recovery?.unconfirmed ?? 0, "grant")}`],
-    [holding > 0, "warn", `${counted(holding, "component")} in an effect on a revoked grant`],
+    [holding > 0, "warn", `${counted(holding, "component")} in an effect on a ${stoppedGrant(status)}`],
     [quiet > 0, "warn", `${counted(quiet, "host")} silent`],
     [down > 0 && spare > 0, "warn", unreachable],
     [nodeTroubles > 0, "warn", `${counted(nodeTroubles, "log node")} in trouble`],

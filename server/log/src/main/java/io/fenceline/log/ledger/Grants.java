@@ -125,6 +125,7 @@ final class Grants {
                 .setGrantedMillis(epochs.isLive(grant) ? grant.getGrantedMillis() : 0)
                 .setHold(hold.getId())
                 .setHoldCase(hold.getCaseReference())
+                .setUnconfirmed(epochs.isLive(grant) && recoveries.isUnconfirmed(grant))
                 .setGrantedBeforeMillis(undated ? head.getUndatedBeforeMillis() : 0)
                 .build());
       }
@@ -136,6 +137,7 @@ final class Grants {
     App app = apps.get(grant.getApp());
     return GrantedEpochs.of(grant)
         .setCurrent(epochs.of(grant))
+        .setGrantedMillis(grant.getGrantedMillis())
         // It had no row in the epochs before this one.
         .setUnrecordedFrom(grant.getBase() + app.base)
         .setRespelled(

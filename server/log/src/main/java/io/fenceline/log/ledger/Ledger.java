@@ -307,6 +307,7 @@ public final class Ledger {
     } else if (request.hasListHolds()) {
       long after = Math.clamp(request.getListHolds().getAfter(), 0, position());
       answer.addAllHolds(holds.from(after + 1, request.getListHolds().getLimit()));
+      answer.addAllClosed(holds.closedOf(request.getListHolds()));
     } else if (request.hasReadConsents()) {
       answer.addAllConsents(consents.read(request.getReadConsents()));
     } else if (request.hasListRecovered()) {

@@ -16,8 +16,10 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,14 @@ public final class OpenHolds {
     return row == null ? null : Rows.parse(ClosedHold.parser(), row);
   }
 
+  List<ClosedHold> closedOf(HoldQuery query) {
+    return asked(query).map(this::closed).filter(Objects::nonNull).toList();
+  }
+
+  private static Stream<Long> asked(HoldQuery query) {
+    return query.getClosedOfList().stream().limit(query.getLimit());
+  }
+
   /** Only for an id that is not {@link #closed}. */
   @Nullable Hold get(long id) {
     byte[] row = rows.get(key(Rows.OPEN_HOLD, id));
@@ -102,6 +112,9 @@ public final class OpenHolds {
   }
 
   static void touch(Rows rows, HoldQuery page) {
+    for (long id : asked(page).toList()) {
+      var _ = rows.get(key(Rows.CLOSED_HOLD, id));
+    }
     byte[] first = key(Rows.OPEN_HOLD, Math.max(0, page.getAfter()));
     var _ = rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), page.getLimit() + 1);
   }

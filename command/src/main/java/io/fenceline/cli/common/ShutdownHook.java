@@ -1,10 +1,19 @@
 package io.fenceline.cli.common;
 
+import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
 import ch.qos.logback.classic.LoggerContext;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
-/** The end of a process that runs until it is told to stop. */
+/**
+ * The end of a process that runs until it is told to stop. Whatever reads its output may have
+ * stopped reading, and a write then blocks for good, so no end waits long for one.
+ */
 public final class ShutdownHook {
+  private static final Duration FOR_LAST_WORDS = Duration.ofSeconds(2);
+
   private ShutdownHook() {}
 
   /**
@@ -16,8 +25,22 @@ public final class ShutdownHook {
             new Thread(
                 () -> {
                   stop.run();
-                  ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+                  var lines = (LoggerContext) LoggerFactory.getILoggerFactory();
+                  joinUninterruptibly(
+                      Thread.ofPlatform().daemon().start(lines::stop), FOR_LAST_WORDS);
                 },
                 "fenceline-stop"));
+  }
+
+  /** Exits once the main thread has had time to say why, unless that thread has exited first. */
+  @SuppressWarnings("SystemExitOutsideMain")
+  public static void exitSoon(Exit exit) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("fenceline-exit")
+        .start(() -> {
+          sleepUninterruptibly(FOR_LAST_WORDS);
+          System.exit(exit.status);
+        });
   }
 }

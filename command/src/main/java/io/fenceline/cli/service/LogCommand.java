@@ -36,6 +36,13 @@ public final class LogCommand extends BaseCommand {
     }
     Server server = Server.start(config);
     ShutdownHook.stopAtExit(server::close);
+    var _ =
+        server
+            .stopped()
+            .exceptionally(_ -> {
+              ShutdownHook.exitSoon(Exit.REFUSED);
+              return null;
+            });
     Rehearsal.scheduleFor(server, FreePorts::one);
     print(
         Map.of("node", config.name(), "api", config.apiListen()),

@@ -2,6 +2,8 @@ package io.fenceline.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.api.ServerConfig;
+import io.fenceline.harness.FreePorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +81,42 @@ class ReleaseIT {
     } finally {
       shell.ok("down --delete");
     }
+  }
+
+  @Test
+  void theTestKitWorksBesideTheAwsSdk() throws Exception {
+    assertThat(besideTheSdk("testkit", "WithTestkit", "")).contains("the SDK read a page");
+  }
+
+  @Test
+  void anEmbeddedAgentWorksBesideTheAwsSdk() throws Exception {
+    Shell shell = Shell.in(directory);
+    try {
+      shell.ok("up --port 0");
+      shell.ok("credential issue embedded");
+      String log = ServerConfig.read(shell.file(".fenceline/nodes/n1/node.json")).agentListen();
+      String port = log.substring(log.lastIndexOf(':') + 1);
+      assertThat(besideTheSdk("agent", "WithAgent", port)).contains("the SDK read a page");
+    } finally {
+      shell.ok("down --delete");
+    }
+  }
+
+  private String besideTheSdk(String part, String program, String argument) throws Exception {
+    Shell shell = Shell.in(directory);
+    maven(
+        shell,
+        CONSUMER.resolveSibling("embedded"),
+        RELEASE.resolve("maven"),
+        "-Dpart=" + part,
+        "dependency:copy-dependencies");
+    String java = System.getProperty("java.home") + "/bin/java";
+    String port = "-Dport=" + FreePorts.one();
+    String source = "project/" + program + ".java";
+    return shell
+        .run(List.of(java, port, "-cp", "project/target/dependency/*", source, argument))
+        .expect(0)
+        .out();
   }
 
   /** Runs the goals on a copy of the project, with an empty local repository. */

@@ -1,0 +1,44 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>com.example</groupId>
+  <artifactId>embedded</artifactId>
+  <version>1</version>
+  <repositories>
+    <repository>
+      <id>fenceline</id>
+      <url>${fenceline.repository}</url>
+    </repository>
+    <repository>
+      <id>cache</id>
+      <url>${cache.repository}</url>
+    </repository>
+  </repositories>
+  <pluginRepositories>
+    <pluginRepository>
+      <id>cache</id>
+      <url>${cache.repository}</url>
+    </pluginRepository>
+  </pluginRepositories>
+  <dependencies>
+    <!-- The SDK comes first, so that its versions would win a tie. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>2.59.7</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-${part}</artifactId>
+      <version>${fenceline.version}</version>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,4 +1,4 @@
-# Open: the cluster's key alone can forge a proof
+# Fixed: the cluster's key alone could forge a proof
 
 ## Who found it
 
@@ -6,24 +6,25 @@ A reader of the manual, a model.
 
 ## How it showed
 
-The cluster's key endorses a new signing key with a quorum of one, and a verifier accepts the checkpoint that this key
-signs.
+The cluster's key endorsed a new signing key with a quorum of one, and a verifier accepted the checkpoint that this key
+signed.
 
 ## Cause
 
-That key is the verifier's only root of trust.
+That key was the verifier's only root of trust.
 
-## Why no proof can fix it
+## The wrong guess
 
-A receipt must verify offline with the cluster's public key alone. Whoever has the private half can found a second
-cluster under it, and make any receipt there with the unchanged programs. A verifier with that key file has nothing to
-tell the two clusters apart, whatever the proof's format. Demanding a larger quorum only makes the thief endorse more
-keys.
+This page once said that no fix is possible: whoever has the private key can found a second cluster under it, and a
+verifier with that one key cannot tell the two apart. That is true, but it assumes that auditors hold one key for good,
+which nothing requires. [Their file now lists the signers](../listed-signers.md).
 
-So the auditor needs a second root. A `witness` line in the key file is one today. Pinning the nodes' keys there would
-void each auditor's file at every rotation or restore. Splitting the cluster's key among people would be a new feature,
-and would not help keys that exist.
+## What is left
+
+A file of an earlier release is as weak as it was, and both verifiers say so. The cluster's directory holds every node's
+key, so the thief of all of it can still forge.
 
 ## Test
 
-`ClusterDirectoryTest.theClustersKeyAloneCannotSignACheckpoint` is the expected failure.
+`ClusterDirectoryTest.theClustersKeyAloneCannotSignACheckpoint` was the expected failure, and passes unchanged.
+`QuorumTest` tries the variants on both verifiers.

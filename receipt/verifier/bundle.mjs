@@ -208,7 +208,7 @@ export function verifyBundle(file, trust, kept) {
   const summary = sum.finish();
   same(parts.summary[0], summary, 'the summary');
   // The auditor vouches for what they kept, which may be older than their witnesses and their withdrawals.
-  if (kept) checkConsistency(openLog(kept, { ...trust, withdrawn: [], witnesses: [] }, false), log, header.consistency);
+  if (kept) checkConsistency(openLog(kept, { cluster: trust.cluster, withdrawn: [], witnesses: [] }, false), log, header.consistency);
   if ('consistency' in header) checkGrowthAlone(log, header.consistency);
   // Until the first new revoke, only the log's new origin shows a restore.
   const restored = manifest.through >= IDS_SKIPPED_BY_RESTORE || !header.checkpoint.startsWith(`fenceline/${parts.request.at(-1).cluster}\n`);

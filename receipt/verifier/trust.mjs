@@ -56,19 +56,41 @@ function checkCosigned(note, witness) {
   check(hasSigned(note, witness, holds), `the checkpoint is not cosigned by the witness ${witness.name}`);
 }
 
-/** @typedef {{cluster: Key, withdrawn: string[], witnesses: Key[]}} Trust */
+/**
+ * `signers` gives each listed key's node and quorum, or '' if they are not known. Without it, every endorsed key counts.
+ * @typedef {{cluster: Key, signers?: Map<string, string>, withdrawn: string[], witnesses: Key[]}} Trust
+ */
 /** @typedef {{size: bigint, root: Buffer, signers: string}} Log */
 
-/** @param {string} file @returns {Trust} */
+/** @param {string[]} lines what follows `signer ` @returns {Map<string, string>} */
+function parseSigners(lines) {
+  const signers = new Map();
+  for (const line of lines) {
+    const [, key, terms = ''] = /^(\S+)(?: (node [!-~]+ quorum [1-9]\d?))?$/.exec(line) ?? [];
+    check(key, 'not a key file: expected "signer KEY node N quorum Q"');
+    parseKey(key);
+    const known = signers.get(key);
+    check(!known || !terms || known === terms, `the signing key ${key} is listed with two nodes or quorums`);
+    signers.set(key, known || terms);
+  }
+  return signers;
+}
+
+/** Also reads several files of one cluster that were joined. @param {string} file @returns {Trust} */
 export function parseKeyFile(file) {
-  const [first, ...rest] = file.trim().split(/\s*\n\s*/);
+  check(!file.includes('\0'), 'not a key file: if it is in UTF-16, save it as UTF-8');
+  const lines = file.split(/[\r\n]/).map((line) => line.trim()).filter((line) => line);
+  const cluster = parseKey(lines[0] ?? '');
+  const rest = lines.filter((line) => line !== lines[0]);
   const after = (/** @type {string} */ word) =>
     rest.filter((line) => line.startsWith(word)).map((line) => line.slice(word.length));
-  const withdrawn = after('withdrawn ');
-  const witnesses = after('witness ').map((line) => parseKey(line, 4));
-  check(withdrawn.length + witnesses.length === rest.length, 'not a key file');
+  const [formats, listed, withdrawn, witnesses] = ['format ', 'signer ', 'withdrawn ', 'witness '].map(after);
+  check(formats.every((format) => format === '2'), 'the key file is of a later format: use a newer verifier');
+  const known = formats.length + listed.length + withdrawn.length + witnesses.length;
+  check(known === rest.length, "not a key file: it has an unknown line, or another cluster's key");
   for (const line of withdrawn) parseKey(line);
-  return { cluster: parseKey(first), withdrawn, witnesses };
+  const signers = formats.length + listed.length > 0 ? parseSigners(listed) : undefined;
+  return { cluster, signers, withdrawn, witnesses: [...new Set(witnesses)].map((line) => parseKey(line, 4)) };
 }
 
 /** @param {string} joined @param {Trust} trust @returns {{key: Key, holder: string, quorum: number}[]} */
@@ -85,6 +107,13 @@ function openEndorsements(joined, trust) {
     check(line, 'bad endorsement');
     check(!trust.withdrawn.includes(line), 'the signing key has been withdrawn');
     const key = parseKey(line);
+    if (trust.signers) {
+      const terms = trust.signers.get(line);
+      const id = key.id.toString('hex');
+      check(terms !== undefined, `the key file does not list the signing key ${id}: it is forged, or you need the cluster's present receipt.pub`);
+      const stated = node ? `node ${node} quorum ${quorum}` : '';
+      check(!terms || terms === stated, `the key file lists the signing key ${id} with another node or quorum`);
+    }
     return { key, holder: node ?? `key ${key.id.toString('hex')}`, quorum: Number(quorum) };
   });
 }
@@ -108,7 +137,8 @@ export function openLog(proof, trust, exact = true) {
   const lines = note.body.split('\n').slice(0, -1);
   check(lines.length === 3 && /^[1-9]\d*$/.test(lines[1]), 'bad checkpoint');
   const needed = quorum === 1 ? 'one key would be enough to forge it' : `${quorum} needed`;
-  const signers = `${holders.join(', ')} (${needed})${witnessedBy(trust)}`;
+  const unlisted = trust.signers ? '' : ", on the word of the cluster's key alone, since the key file lists no signers";
+  const signers = `${holders.join(', ')} (${needed})${unlisted}${witnessedBy(trust)}`;
   return { size: BigInt(lines[1]), root: base64(lines[2], 32), signers };
 }
 

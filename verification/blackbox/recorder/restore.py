@@ -67,7 +67,10 @@ def read_back(api: Api, args: argparse.Namespace, grants: list[Json], tape: Tape
     for each in random.Random(len(history)).sample(history, VERIFIED):
         files.append(args.record / "receipts" / f"restored-{each['id']}.json")
         files[-1].write_text(json.dumps(insist(api, None, f"/v1/receipts/{each['id']}?format=full")))
-    command = [args.launcher, "verify", "--key", args.cluster / "auditor.pub", *files]
+    # Joined files must be of one cluster key, and the new one lists the restored nodes' signers.
+    key = args.record / "restored.pub"
+    key.write_text("".join((args.cluster / name).read_text() for name in ("auditor.pub", "receipt.pub")))
+    command = [args.launcher, "verify", "--key", key, *files]
     tape.write("verified", exit=subprocess.run(command, capture_output=True, check=False).returncode)
 
 

@@ -50,7 +50,7 @@ func open(cluster note.Verifier, kept signed) tlog.Tree {
 }
 
 func main() {
-	cluster := must(note.NewVerifier(strings.TrimSpace(string(must(os.ReadFile(os.Args[1]))))))
+	cluster := must(note.NewVerifier(strings.Fields(string(must(os.ReadFile(os.Args[1]))))[0]))
 	newest := read[signed](os.Args[3])
 	older, newer := open(cluster, read[signed](os.Args[2])), open(cluster, newest)
 	proof := read[struct{ Path tlog.TreeProof }](os.Args[4]).Path

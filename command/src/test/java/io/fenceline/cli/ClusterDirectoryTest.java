@@ -8,7 +8,6 @@ import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.cli.local.FleetCredentials;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.SigningKey;
 import io.fenceline.receipt.Verifier;
@@ -71,7 +70,6 @@ class ClusterDirectoryTest {
   }
 
   @Test
-  @KnownBug(name = "cluster-key-forges-proofs", failsWith = "the refusal of a forged checkpoint")
   void theClustersKeyAloneCannotSignACheckpoint() throws IOException {
     SigningKey key = SigningKey.parse(Files.readString(directory.resolve("secrets/receipt.key")));
     Verifier verifier = Verifier.parse(Files.readString(files.publicKeyFile()));

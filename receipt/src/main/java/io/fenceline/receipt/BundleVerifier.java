@@ -35,6 +35,7 @@ public record BundleVerifier(Verifier verifier) {
         own.checkpoint(),
         own.nodes(),
         own.quorum(),
+        own.listed(),
         verifier.signatures(bundle.witnessed()).witnesses());
   }
 

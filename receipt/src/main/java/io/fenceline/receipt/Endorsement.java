@@ -54,6 +54,11 @@ record Endorsement(VerifierKey key, String node, int quorum) {
     return notes;
   }
 
+  /** The node and the quorum as a key file lists them. Empty in version 1. */
+  String terms() {
+    return node.isEmpty() ? "" : "node " + node + " quorum " + quorum;
+  }
+
   /** Who signs with this key. Two keys of one node count once. */
   String holder() {
     return node.isEmpty() ? "key " + key.id() : node;

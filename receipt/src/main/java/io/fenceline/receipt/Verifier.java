@@ -9,41 +9,36 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 
-/** Checks receipts and checkpoints offline, with a cluster's public key alone. Thread-safe. */
+/** Checks receipts and checkpoints offline, with a cluster's key file alone. Thread-safe. */
 public final class Verifier {
   private final Trust trust;
 
+  /** Believes every signer that this key endorses. An auditor uses the whole {@link KeyFile}. */
   public Verifier(VerifierKey clusterKey) {
-    this(new Trust(clusterKey, Set.of(), List.of()));
+    this(new KeyFile(clusterKey));
   }
 
-  private Verifier(Trust trust) {
-    this.trust = trust;
+  public Verifier(KeyFile keys) {
+    this.trust = new Trust(keys);
   }
 
   /**
-   * Reads a public key file: the cluster's key, and then a line {@code withdrawn KEY} for each
-   * signing key that is no longer to be trusted, and {@code witness KEY} for each witness that must
-   * have cosigned.
+   * Reads the text of a {@link KeyFile}.
    *
    * @throws IllegalArgumentException if it is not one
    */
   public static Verifier parse(String keyFile) {
-    return new Verifier(Trust.parse(keyFile));
+    return new Verifier(KeyFile.parse(keyFile));
   }
 
   /** A verifier that also requires this witness's cosignature. */
   public Verifier requiring(VerifierKey witness) {
-    List<VerifierKey> witnesses =
-        Stream.concat(trust.witnesses().stream(), Stream.of(witness)).toList();
-    return new Verifier(new Trust(trust.clusterKey(), trust.withdrawn(), witnesses));
+    return new Verifier(trust.keys().requiring(witness));
   }
 
   Verifier withoutWitnesses() {
-    return new Verifier(new Trust(trust.clusterKey(), trust.withdrawn(), List.of()));
+    return new Verifier(trust.keys().withoutWitnesses());
   }
 
   Trust trust() {
@@ -106,14 +101,14 @@ public final class Verifier {
    * so it may be older than their witnesses, and its keys may have been withdrawn meanwhile.
    */
   public Checkpoint verifyKept(Checkpoint.Signed kept) throws VerificationException {
-    return new Verifier(trust.clusterKey()).verify(kept);
+    return new Verifier(trust.keys().clusterKey()).verify(kept);
   }
 
   /** As {@link #verifyConsistency}, from a checkpoint that was {@linkplain #verifyKept kept}. */
   public void verifyGrowth(Checkpoint.Signed kept, Checkpoint.Signed newer, ConsistencyProof proof)
       throws VerificationException {
     verify(newer);
-    new Verifier(trust.clusterKey()).verifyConsistency(kept, newer, proof);
+    new Verifier(trust.keys().clusterKey()).verifyConsistency(kept, newer, proof);
   }
 
   /** Checks that the log of the newer checkpoint starts with the whole log of the older one. */

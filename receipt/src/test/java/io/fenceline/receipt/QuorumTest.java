@@ -7,6 +7,7 @@ import io.fenceline.receipt.Checkpoint.Signed;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -88,6 +89,94 @@ class QuorumTest {
   void aWithdrawnKeyDoesNotCount() throws Exception {
     keyFile += "withdrawn " + n2.publicKey() + "\n";
     assertRefused(by(n1).with(by(n2)), "has been withdrawn");
+  }
+
+  @Test
+  void theClustersKeyMakesNoProofUnderAFileThatListsTheSigners() throws Exception {
+    keyFile = listing(n1, n2);
+    assertVerified(by(n1).with(by(n2)), "n1, n2 (2 needed)");
+
+    assertRefused(by(cluster.newSigner("n1", 1)), "does not list");
+    assertRefused(
+        by(cluster.newSigner("n1", 2)).with(by(cluster.newSigner("n2", 2))), "does not list");
+    assertRefused(by(n1).with(by(cluster.newSigner("n2", 2))), "does not list");
+  }
+
+  @Test
+  void norDoesItWithOneNodesKey() throws Exception {
+    keyFile = listing(n1, n2);
+    String key = n1.publicKey().toString();
+
+    assertRefused(endorsedAs("v2\n" + key + "\nnode n1\nquorum 1\n"), "another node or quorum");
+    assertRefused(endorsedAs("v1\n" + key + "\n"), "another node or quorum");
+    Signed asSecond = endorsedAs("v2\n" + key + "\nnode n2\nquorum 2\n");
+    assertRefused(by(n1).with(asSecond), "another node or quorum");
+
+    keyFile += "signer " + key + "\n";
+    assertRefused(endorsedAs("v1\n" + key + "\n"), "another node or quorum");
+  }
+
+  @Test
+  void aListThatHasLostItsSignersBelievesNobody() throws Exception {
+    keyFile += "format 2\n";
+    assertRefused(by(n1).with(by(n2)), "does not list");
+  }
+
+  @Test
+  void aKeyWhoseTermsWereNotRecordedHasThoseOfItsEndorsement() throws Exception {
+    keyFile = KeyFile.parse(listing(n1)).listing(n2.publicKey()).toString();
+    assertVerified(by(n1).with(by(n2)), "n1, n2 (2 needed)");
+    assertRefused(by(n2), "a proof needs 2");
+
+    keyFile = KeyFile.parse(Example.KEY).listing(RECEIPT.proof().endorsement()).toString();
+    assertVerified(RECEIPT.proof().signed(), "one key would be enough to forge it");
+  }
+
+  @Test
+  void anOldFileSaysWhatItRestsOnAndKeepsItsWithdrawalsWhenANewOneIsAdded() throws Exception {
+    Signer n3 = cluster.newSigner("n3", 2);
+    keyFile += "withdrawn " + n2.publicKey() + "\n";
+    assertVerified(by(n1).with(by(n3)), "the key file lists no signers");
+
+    keyFile += "\ufeff" + listing(n1, n2, n3).replace("\n", " \r\n\r\n");
+    assertVerified(by(n1).with(by(n3)), "n1, n3 (2 needed)");
+    assertRefused(by(n1).with(by(n2)), "has been withdrawn");
+    assertRefused(by(cluster.newSigner("n1", 1)), "does not list");
+  }
+
+  @Test
+  void neitherVerifierTakesAKeyFileThatItCannotWhollyUnderstand() throws Exception {
+    String signer = "signer " + n1.publicKey();
+    Map<String, String> reasons =
+        Map.of(
+            "format 3",
+            "later format",
+            signer + " node n1 quorum 1",
+            "two nodes or quorums",
+            signer + " node n1",
+            "signer KEY node N quorum Q",
+            "w\0i\0",
+            "UTF-16",
+            witness.publicKey().toString(),
+            "cluster");
+    for (var each : reasons.entrySet()) {
+      String file = listing(n1, n2) + each.getKey();
+      assertThatThrownBy(() -> Verifier.parse(file)).hasMessageContaining(each.getValue());
+      assertThat(SecondVerifierTest.complaintAbout(temp, file)).contains(each.getValue());
+    }
+  }
+
+  private String listing(Signer... signers) {
+    KeyFile file = new KeyFile(cluster.publicKey());
+    for (Signer signer : signers) {
+      file = file.listing(signer.endorsement());
+    }
+    return file.toString();
+  }
+
+  /** What the thief of the cluster's key and of n1's can make. */
+  private Signed endorsedAs(String terms) {
+    return new Signed(n1.sign(LOG), Note.sign("fenceline signing key " + terms, cluster));
   }
 
   @Test

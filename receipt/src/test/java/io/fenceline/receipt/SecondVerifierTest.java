@@ -57,6 +57,16 @@ class SecondVerifierTest {
     return run(temp, key, receipts);
   }
 
+  /** What it says of a key file that it cannot use. */
+  static String complaintAbout(Path temp, String key) throws Exception {
+    Path file = Files.writeString(temp.resolve("key"), key);
+    Process node =
+        new ProcessBuilder("node", "verifier/verify.mjs", file.toString(), "unread.json").start();
+    String complaint = new String(node.getErrorStream().readAllBytes(), UTF_8);
+    assertThat(node.waitFor()).isEqualTo(2);
+    return complaint;
+  }
+
   static List<String> run(Path temp, String key, List<byte[]> receipts) throws Exception {
     Files.writeString(temp.resolve("key"), key);
     List<String> command =

@@ -72,8 +72,14 @@ public final class NodeCommands {
               2. Then: fenceline node add %2$s
               3. Add %3$s to "logs" in each agent.json, and %4$s to "nodes" in each client.json.
               4. If this changes the cluster's size for good: fenceline key rotate
+              Before step 2, give auditors and witnesses the new %5$s, which lists this node's key.
               """
-                  .formatted(config.getParent(), node.name(), node.agent(), node.api()));
+                  .formatted(
+                      config.getParent(),
+                      node.name(),
+                      node.agent(),
+                      node.api(),
+                      files.publicKeyFile()));
       return Exit.DONE;
     }
   }

@@ -91,6 +91,7 @@ public final class RecoverStartCommand extends BaseCommand {
     2. Copy each feeders/NAME, and each of the %,d hosts/NAME, and restart those programs.
     3. Run 'fenceline recover apply' with the tables that hosts save, and any later receipts.
     4. Issue new tokens. Export the consents, and run 'fenceline recover confirm'.
+    5. Give auditors and witnesses the new receipt.pub, which lists the nodes' new keys.
     """
         .formatted(
             result.grants(),

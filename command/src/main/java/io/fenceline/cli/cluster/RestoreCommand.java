@@ -49,6 +49,7 @@ public final class RestoreCommand extends BaseCommand {
             3. On each host, stop the agent, remove its table and start it.
             4. Give 'revoke --evidence' any later receipts, which also places their bars again.
             5. Grant again from your record of consent.
+            6. Give auditors and witnesses the new receipt.pub, which lists the nodes' new keys.
             """
                 .formatted(String.join(", ", restore.nodes()), restore.replaced(), directory.path));
     if (restore.lost() != null) {

@@ -1,6 +1,7 @@
 package io.fenceline.cli.evidence;
 
 import io.fenceline.cli.common.DirectoryOption;
+import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Verifier;
 import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;
@@ -17,7 +18,7 @@ final class KeyOption {
   @Option(
       names = "--key",
       paramLabel = "FILE",
-      description = "The cluster's public key. Default: receipt.pub in the cluster's directory.")
+      description = "The cluster's key file. Default: receipt.pub in the cluster's directory.")
   @Nullable Path path;
 
   @Option(
@@ -39,7 +40,7 @@ final class KeyOption {
   }
 
   static Verifier read(Path file) throws IOException {
-    return parse(file, Verifier::parse);
+    return new Verifier(KeyFile.read(file));
   }
 
   private static <T> T parse(Path file, Function<String, T> parser) throws IOException {

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description = {
-      "Checks exported receipts and bundles offline, with the cluster's public key alone.",
+      "Checks exported receipts and bundles offline, with the cluster's key file alone.",
       "A roll call beside a receipt is checked with it.",
       "Exits with 1, and says why, if anything in one has been changed, dropped or added."
     })

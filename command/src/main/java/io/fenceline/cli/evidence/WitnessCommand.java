@@ -32,7 +32,7 @@ public final class WitnessCommand extends BaseCommand {
       names = "--key",
       required = true,
       paramLabel = "FILE",
-      description = "The cluster's public key.")
+      description = "The cluster's key file. Restart with the new one whenever that changes.")
   Path key = Path.of("");
 
   @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Default: ${DEFAULT-VALUE}.")

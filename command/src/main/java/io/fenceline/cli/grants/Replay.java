@@ -19,6 +19,7 @@ import io.fenceline.fhir.RestoreGap;
 import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.BundleVerifier;
 import io.fenceline.receipt.HoldStep;
+import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -115,9 +116,9 @@ final class Replay {
       throws IOException {
     this.client = client;
     this.notes = notes;
-    List<Verifier> verifiers = Lists.newArrayList(Verifier.parse(await(client.publicKey())));
+    List<Verifier> verifiers = Lists.newArrayList(new Verifier(keysOf(client, directory)));
     for (Path key : directory.formerPublicKeyFiles()) {
-      verifiers.add(Verifier.parse(Files.readString(key)));
+      verifiers.add(new Verifier(KeyFile.read(key)));
     }
     for (Path file : files) {
       try {
@@ -130,6 +131,17 @@ final class Replay {
             "nothing was sent: " + file + " is not verified: " + e.getMessage(), e);
       }
     }
+  }
+
+  /** The directory's file lists the signers, which a node's does not. A mere profile has none. */
+  private static KeyFile keysOf(FencelineClient client, ClusterFiles directory) throws IOException {
+    KeyFile served = KeyFile.parse(await(client.publicKey()));
+    if (Files.notExists(directory.publicKeyFile())) {
+      return served;
+    }
+    KeyFile own = KeyFile.read(directory.publicKeyFile());
+    boolean sameCluster = own.clusterKey().toString().equals(served.clusterKey().toString());
+    return sameCluster ? own.withKeysOf(served) : served;
   }
 
   /** Leaves alone a revoke that would end a grant which may have been given since. */

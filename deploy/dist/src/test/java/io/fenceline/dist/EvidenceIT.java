@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The commands that show evidence say only what it shows. */
@@ -72,13 +75,10 @@ class EvidenceIT extends OnLocalCluster {
     shell.ok("revoke --patient eve");
     shell.ok("checkpoint kept.json");
     shell.ok("bundle old.bundle --from 2020-01-01T00:00:00Z");
+    var toWithdraw = shell.ok("key rotate --json").json().get("to_withdraw");
     List<String> trusted =
         new ArrayList<>(Files.readAllLines(shell.file(".fenceline/receipt.pub")));
-    shell
-        .ok("key rotate --json")
-        .json()
-        .get("to_withdraw")
-        .forEach(line -> trusted.add(line.asText()));
+    toWithdraw.forEach(line -> trusted.add(line.asText()));
     Files.write(shell.file("trusted.txt"), trusted);
     shell.ok("down");
     shell.ok("up");
@@ -93,6 +93,49 @@ class EvidenceIT extends OnLocalCluster {
         .contains("none was rewritten");
     assertThat(shell.fenceline("verify old.bundle --key trusted.txt").expect(1).out())
         .contains("withdrawn");
+  }
+
+  @Test
+  void anEarlierReleasesDirectoryListsItsSignersAndLosesNoWithdrawal() throws Exception {
+    Path file = shell.file(".fenceline/receipt.pub");
+    List<String> generations = List.of("unrecorded", "stolen", "recorded", "present");
+    Map<String, List<String>> keys = new HashMap<>();
+    shell.ok("grant --patient gus --app old --scope labs");
+    String id =
+        shell.ok("revoke --patient gus").out().replaceFirst("(?s).*?receipt (\\d+).*", "$1");
+    for (String generation : generations) {
+      shell.ok("key rotate");
+      shell.ok("down");
+      shell.ok("up");
+      shell.ok("receipt export %s --out %s.json".formatted(id, generation));
+      keys.put(
+          generation,
+          shell.ok("key list --json").json().valueStream().map(key -> key.asText()).toList());
+    }
+    String oneLine = Files.readAllLines(file).getFirst() + "\n";
+    Files.writeString(file, oneLine);
+    Files.write(
+        file.resolveSibling("signing-keys"),
+        generations.stream().skip(1).flatMap(each -> keys.get(each).stream()).toList());
+    Files.writeString(
+        shell.file("theirs.pub"),
+        keys.get("stolen").stream()
+            .map(key -> "withdrawn " + key + "\r\n")
+            .reduce("\ufeff" + oneLine, String::concat));
+    assertThat(shell.ok("verify unrecorded.json").out()).contains("lists no signers");
+
+    shell.ok("key publish --with theirs.pub");
+    assertThat(shell.ok("verify recorded.json present.json").out()).doesNotContain("lists no");
+    assertThat(shell.fenceline("verify unrecorded.json").expect(1).out()).contains("does not list");
+    shell.ok("key publish --signers-of unrecorded.json --signers-of stolen.json");
+    shell.ok("verify unrecorded.json");
+    assertThat(shell.fenceline("verify stolen.json").expect(1).out()).contains("withdrawn");
+
+    shell.fenceline("key withdraw " + keys.get("present").getFirst()).expect(2);
+    shell.ok("key withdraw --former");
+    shell.ok("key publish");
+    shell.ok("verify present.json");
+    assertThat(shell.fenceline("verify recorded.json").expect(1).out()).contains("withdrawn");
   }
 
   @Test

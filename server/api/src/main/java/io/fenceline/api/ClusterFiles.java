@@ -15,6 +15,7 @@ import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.DurableFiles;
 import io.fenceline.protocol.Identity;
+import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Signer;
 import io.fenceline.receipt.SigningKey;
 import io.fenceline.receipt.VerifierKey;
@@ -28,10 +29,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -56,7 +57,6 @@ public record ClusterFiles(Path directory) {
   private static final String UNFINISHED = "unfinished-refounding";
   private static final String BEING_ISSUED = "being-issued";
   private static final String ISSUED = "issued";
-  private static final String SIGNING_KEYS_FILE = "signing-keys";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
 
   /** A log node's name and its three addresses as {@code host:port}, on which it also listens. */
@@ -112,7 +112,7 @@ public record ClusterFiles(Path directory) {
     return directory.resolve(Authority.CERTIFICATE_FILE);
   }
 
-  /** All that is needed to verify the cluster's receipts. */
+  /** All that is needed to verify the cluster's receipts. Each new signing key changes it. */
   public Path publicKeyFile() {
     return directory.resolve(NodeKeys.PUBLIC_KEY_FILE);
   }
@@ -251,6 +251,7 @@ public record ClusterFiles(Path directory) {
    * Gives every node's directory a new signing key, for its next start. Old receipts still verify.
    */
   public void rotateSigners() throws IOException {
+    recordSigningKeys();
     List<ServerConfig> configs = configs();
     for (ServerConfig config : configs) {
       writeReceiptKeys(config, majorityOf(configs));
@@ -290,32 +291,37 @@ public record ClusterFiles(Path directory) {
     return NodeKeys.parse(node.keys().resolve(NodeKeys.SIGNER_FILE), Signer::parse);
   }
 
-  /** Every signing key that is on record here and that no node here has now, oldest first. */
+  /** Every signing key that auditors accept and that no node here has now, oldest first. */
   public List<String> formerSigningKeys() throws IOException {
-    Set<String> former = recordedSigningKeys();
+    List<String> former = new ArrayList<>(auditorsFile().read().signers());
     signingKeys().values().forEach(key -> former.remove(key.toString()));
-    return List.copyOf(former);
+    return former;
   }
 
-  private Set<String> recordedSigningKeys() throws IOException {
-    Path file = directory.resolve(SIGNING_KEYS_FILE);
-    return new LinkedHashSet<>(Files.notExists(file) ? List.of() : Files.readAllLines(file));
-  }
-
-  /** Call before a node leaves. Releases up to 0.3.0 kept no record of the keys that they made. */
+  /** Call before a node leaves, or loses its key. Earlier releases listed none for auditors. */
   public void recordSigningKeys() throws IOException {
-    for (ServerConfig config : configs()) {
-      recordSigningKey(signerOf(config));
-    }
+    publish(keys -> keys);
   }
 
-  /** A key stays good for auditors after its node has been removed, or its disk lost. */
-  private void recordSigningKey(Signer signer) throws IOException {
-    Set<String> keys = recordedSigningKeys();
-    if (keys.add(signer.publicKey().toString())) {
-      DurableFiles.replace(
-          directory.resolve(SIGNING_KEYS_FILE), (String.join("\n", keys) + "\n").getBytes(UTF_8));
+  /** Lists the nodes' signing keys in {@link #publicKeyFile}, and makes this change with that. */
+  public KeyFile publish(UnaryOperator<KeyFile> change) throws IOException {
+    List<Signer> present = new ArrayList<>();
+    for (ServerConfig config : configs()) {
+      if (Files.exists(config.keys().resolve(NodeKeys.SIGNER_FILE))) {
+        present.add(signerOf(config));
+      }
     }
+    return auditorsFile()
+        .change(keys -> {
+          for (Signer signer : present) {
+            keys = keys.listing(signer.endorsement());
+          }
+          return change.apply(keys);
+        });
+  }
+
+  private AuditorsFile auditorsFile() {
+    return new AuditorsFile(publicKeyFile());
   }
 
   private static int majorityOf(List<ServerConfig> nodes) {
@@ -329,6 +335,7 @@ public record ClusterFiles(Path directory) {
    * @return a new directory with what was replaced, including the hosts' and feeders' directories
    */
   Path refound() throws IOException {
+    recordSigningKeys();
     List<ServerConfig> configs = configs();
     Path replaced = Files.createTempDirectory(directory, "replaced-");
     for (String file :
@@ -466,13 +473,10 @@ public record ClusterFiles(Path directory) {
   private void writeReceiptKeys(ServerConfig config, int quorum) throws IOException {
     Path keys = config.keys();
     SigningKey key = NodeKeys.parse(secret("receipt.key"), SigningKey::parse);
-    if (Files.exists(keys.resolve(NodeKeys.SIGNER_FILE))) {
-      recordSigningKey(signerOf(config));
-    }
     Signer signer = key.newSigner(config.name(), quorum);
-    recordSigningKey(signer);
+    KeyFile published = auditorsFile().change(file -> file.listing(signer.endorsement()));
     writeSecret(keys.resolve(NodeKeys.SIGNER_FILE), signer.secretText());
-    writeSecret(keys.resolve(NodeKeys.PUBLIC_KEY_FILE), Files.readString(publicKeyFile()));
+    writeSecret(keys.resolve(NodeKeys.PUBLIC_KEY_FILE), published.withoutSigners().toString());
   }
 
   private void writeProfile(List<String> nodes) throws IOException {

@@ -1,8 +1,8 @@
 package io.fenceline.api;
 
 import io.fenceline.protocol.Credential;
+import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Signer;
-import io.fenceline.receipt.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +11,8 @@ import java.util.function.Function;
 /**
  * What a log node finds in its keys directory.
  *
- * @param publicKey the text of the cluster's public key file
+ * @param publicKey the text of the cluster's key file, {@linkplain KeyFile#withoutSigners without
+ *     signers}
  */
 public record NodeKeys(Credential credential, Tokens tokens, Signer signer, String publicKey) {
   static final String TOKEN_KEY_FILE = "token.key";
@@ -19,13 +20,12 @@ public record NodeKeys(Credential credential, Tokens tokens, Signer signer, Stri
   static final String PUBLIC_KEY_FILE = "receipt.pub";
 
   static NodeKeys read(Path directory) throws IOException {
-    Path publicKey = directory.resolve(PUBLIC_KEY_FILE);
-    parse(publicKey, Verifier::parse);
+    KeyFile publicKey = parse(directory.resolve(PUBLIC_KEY_FILE), KeyFile::parse);
     return new NodeKeys(
         Credential.load(directory),
         Tokens.read(directory.resolve(TOKEN_KEY_FILE)),
         parse(directory.resolve(SIGNER_FILE), Signer::parse),
-        Files.readString(publicKey));
+        publicKey.withoutSigners().toString());
   }
 
   /** Reads a key file, and names it in any complaint. */

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.fenceline.log.ArchiveList;
 import io.fenceline.log.Backups;
 import io.fenceline.log.LostLog;
+import io.fenceline.receipt.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,9 +30,9 @@ final class Remains implements AutoCloseable {
       DataOwner.requireAmong(source, files.authorityFiles());
     } else {
       Backups.check(source);
-      StringBuilder keys = new StringBuilder(Files.readString(files.publicKeyFile()));
+      StringBuilder keys = new StringBuilder(KeyFile.read(files.publicKeyFile()).toString());
       for (Path former : files.formerPublicKeyFiles()) {
-        keys.append('\n').append(Files.readString(former));
+        keys.append(KeyFile.read(former));
       }
       Backups.checkOwner(source, keys.toString());
       Backups.checkTables(source);

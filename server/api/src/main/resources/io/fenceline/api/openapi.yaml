@@ -831,7 +831,8 @@ paths:
   /v1/public-key:
     get:
       operationId: publicKey
-      summary: The key that verifies this cluster's receipts
+      summary: The cluster's public key
+      description: It lists no signers, so auditors take their key file from the operator instead.
       security: []
       responses:
         "200":

@@ -44,9 +44,9 @@ class CosigningTest {
   @Test
   void everyNodeServesProofsThroughARollingRotation(@TempDir Path directory) throws Exception {
     try (Cluster cluster = Cluster.start(directory, 3)) {
-      Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
       long id = cluster.client(cluster.files.profile()).revoke(Targets.patient("ada")).await().id();
       cluster.files.rotateSigners();
+      Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
       for (ServerConfig restarted : cluster.files.configs()) {
         cluster.servers.get(restarted.name()).close();
         cluster.start(restarted);

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.KeyFile;
+import io.fenceline.receipt.Signer;
+import io.fenceline.receipt.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,13 +55,47 @@ class SigningKeysTest {
   void soCanThoseThatAnEarlierReleaseDidNotRecord() throws IOException {
     ClusterFiles files = found(3);
     String replaced = String.valueOf(files.signingKeys().get("n1"));
-    Files.delete(files.directory().resolve("signing-keys"));
+    Files.writeString(
+        files.publicKeyFile(), KeyFile.read(files.publicKeyFile()).clusterKey() + "\n");
     files.issueJoiningNode(Cluster.node("n4"));
     moveAway(files, "n1");
 
     files.rotateSigners();
 
     assertThat(files.formerSigningKeys()).contains(replaced);
+  }
+
+  @Test
+  void auditorsBelieveEveryGenerationOfKeysAndNodesAreGivenNoList() throws Exception {
+    ClusterFiles files = found(3);
+    List<Checkpoint.Signed> proofs = new ArrayList<>(List.of(signedBy(files, "n1", "n2")));
+    files.issueJoiningNode(Cluster.node("n4"));
+    proofs.add(signedBy(files, "n3", "n4"));
+    moveAway(files, "n3");
+    files.rotateSigners();
+    proofs.add(signedBy(files, "n1", "n4"));
+    files.refound();
+    proofs.add(signedBy(files, "n2", "n4"));
+
+    KeyFile published = KeyFile.read(files.publicKeyFile());
+    assertThat(published.signers()).hasSize(10);
+    for (Checkpoint.Signed proof : proofs) {
+      assertThat(new Verifier(published).verify(proof)).isEqualTo(proof.unverified());
+    }
+    assertThat(files.config("n1").keys().resolve(NodeKeys.PUBLIC_KEY_FILE))
+        .as("what a node of 0.5.0 can read too")
+        .hasContent(published.clusterKey() + "\n");
+  }
+
+  private static Checkpoint.Signed signedBy(ClusterFiles files, String... nodes)
+      throws IOException {
+    var log = new Checkpoint("fenceline/0123456789abcdef", 1, "A".repeat(43) + "=");
+    List<Checkpoint.Signed> each = new ArrayList<>();
+    for (String node : nodes) {
+      Signer signer = NodeKeys.read(files.config(node).keys()).signer();
+      each.add(new Checkpoint.Signed(signer.sign(log), signer.endorsement()));
+    }
+    return each.stream().reduce(Checkpoint.Signed::with).orElseThrow();
   }
 
   @Test

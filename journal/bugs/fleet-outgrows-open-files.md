@@ -16,6 +16,9 @@ at the shipped 65,536 is still above their own limit. There, knocks go from 20,0
 Counting a connection when its own thread first sees it would not do, since that thread may be busy with handshakes while the
 listener accepts more. So `AcceptLimit` counts on the listener's thread.
 
+The Raft log's own database kept every table open, and each start adds one that is never merged: 107 files after 100 starts,
+in `TornWriteTest.aLogOfManyTablesKeepsFewOfThemOpen`. It now keeps about 64.
+
 The port for other nodes has no limit. Only members dial it, with at most 20 connections each.
 
 ## Test

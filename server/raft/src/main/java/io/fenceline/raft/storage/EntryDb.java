@@ -125,6 +125,8 @@ final class EntryDb implements AutoCloseable {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(32L << 20)
         .setMaxWriteBufferNumber(4)
+        // The default is every table, and the log grows for as long as no snapshot shortens it.
+        .setMaxOpenFiles(64)
         // Trickle files out, so that a sync of the log never finds megabytes ahead of it.
         .setBytesPerSync(1L << 20)
         .setAvoidUnnecessaryBlockingIO(true)

@@ -136,6 +136,24 @@ class TornWriteTest {
     }
   }
 
+  /** Each start writes a table, and tables of consecutive entries are never merged. */
+  @Test
+  void aLogOfManyTablesKeepsFewOfThemOpen() throws IOException {
+    for (int index = 1; index <= 100; index++) {
+      try (EntryDb db = new EntryDb(directory, true)) {
+        db.put(List.of(entry(index, 100)));
+      }
+    }
+    try (EntryDb db = new EntryDb(directory, false)) {
+      assertThat(indexes(db)).hasSize(100);
+      int open = 0;
+      for (File descriptor : requireNonNull(new File("/proc/self/fd").listFiles())) {
+        open += descriptor.getCanonicalFile().toPath().startsWith(directory.toRealPath()) ? 1 : 0;
+      }
+      assertThat(open).isBetween(1, 80);
+    }
+  }
+
   /** Returns where each write ends in the file. */
   private List<Integer> write(int... sizes) throws IOException {
     List<Integer> ends = new ArrayList<>();

@@ -268,7 +268,7 @@ final class EventRecorder {
             Events.openWork(seal, at, in.getEntryVersion()));
     addLeaf(Leaves.seal(stored.seal()), sink);
     sink.put(key(Key.Kind.SEAL, stored.last()), stored.pack());
-    recent.seals.put(stored.last(), stored);
+    recent.seals.put(stored.last(), stored, 1 + stored.ownBytes() / RecordCache.SEAL_BYTES);
   }
 
   private void called(StoredRollCall call, Sink sink) {

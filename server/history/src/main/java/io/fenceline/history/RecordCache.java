@@ -18,6 +18,8 @@ final class RecordCache {
   /** A chunk with long names counts as a revoke for each so many bytes. */
   static final int REVOKE_BYTES = 256;
 
+  static final int SEAL_BYTES = 32 << 10;
+
   /** Larger entries are batches, whose receipts nobody is about to read. */
   static final int ENTRY_REVOKES = 512;
 
@@ -59,6 +61,7 @@ final class RecordCache {
   /** Chunks that were read back from the store, since a batch's receipts are read in a row. */
   final Window<Chunk> rereadChunks = new Window<>(64);
 
+  /** A seal can name every component, so it counts as one more for each {@link #SEAL_BYTES}. */
   final Window<StoredSeal> seals = new Window<>(512);
 
   /** These share nearly all of their memory. */

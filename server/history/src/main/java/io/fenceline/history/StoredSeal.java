@@ -36,6 +36,12 @@ record StoredSeal(
     return last - new Unpacker(record).number();
   }
 
+  /** Roughly what its lists take of the heap, without a set that the seal before it has too. */
+  int ownBytes() {
+    int set = setLeaf == leaf ? exceptions.size() * Long.BYTES : 0;
+    return set + partial.size() * 40 + openWork.size() * 80;
+  }
+
   /** The index of its leaf. */
   static long leafOf(long last, byte[] record) {
     Unpacker in = new Unpacker(record);

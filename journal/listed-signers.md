@@ -40,3 +40,6 @@ the same. Receipts did not change by a byte. The file replaces the record `signi
 
 Auditors and witnesses need the new file after each rotation, new node, restore or recovery. Until then they refuse new
 proofs, with a message that says so. Three tests and a recorder had kept a file across such a step, and now fetch it again.
+
+At first the witness read the file only at its start. `WitnessIT` then failed: after a restore it got "does not list" where it
+should have heard of the fork. The witness now reads the file for each request.

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class Witness {
   }
 
   private final SigningKey key;
-  private final Trust trust;
+  private final Supplier<Verifier> cluster;
   private final List<VerifierKey> plainKeys;
   private final Store store;
   private final InstantSource clock;
@@ -56,8 +57,22 @@ public final class Witness {
       String saved,
       Store store,
       InstantSource clock) {
+    this(key, () -> cluster, plainKeys, saved, store, clock);
+  }
+
+  /**
+   * The same, with a key file that may change. If the supplier throws {@link
+   * IllegalArgumentException}, the request is refused with that reason.
+   */
+  public Witness(
+      SigningKey key,
+      Supplier<Verifier> cluster,
+      List<VerifierKey> plainKeys,
+      String saved,
+      Store store,
+      InstantSource clock) {
     this.key = key;
-    this.trust = cluster.withoutWitnesses().trust();
+    this.cluster = cluster;
     this.plainKeys = List.copyOf(plainKeys);
     this.store = store;
     this.clock = clock;
@@ -112,7 +127,7 @@ public final class Witness {
 
   private void checkSigned(String text, Note note, @Nullable String endorsement) {
     if (endorsement != null) {
-      trust.open(new Checkpoint.Signed(text, endorsement));
+      cluster.get().withoutWitnesses().trust().open(new Checkpoint.Signed(text, endorsement));
       return;
     }
     List<VerifierKey> named = plainKeys.stream().filter(note::names).toList();

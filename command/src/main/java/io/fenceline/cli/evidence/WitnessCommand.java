@@ -32,7 +32,7 @@ public final class WitnessCommand extends BaseCommand {
       names = "--key",
       required = true,
       paramLabel = "FILE",
-      description = "The cluster's key file. Restart with the new one whenever that changes.")
+      description = "The cluster's key file. It is read for each request, so you can replace it.")
   Path key = Path.of("");
 
   @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Default: ${DEFAULT-VALUE}.")
@@ -52,11 +52,12 @@ public final class WitnessCommand extends BaseCommand {
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
-    Verifier cluster = KeyOption.read(key);
+    var _ = KeyOption.read(key);
     List<VerifierKey> plainKeys = logKeys.stream().map(VerifierKey::parse).toList();
     try (WitnessDirectory directory = WitnessDirectory.open(home)) {
       WitnessServer server =
-          new WitnessServer(Addresses.resolve(listen), directory.witness(name, cluster, plainKeys));
+          new WitnessServer(
+              Addresses.resolve(listen), directory.witness(name, this::presentKeys, plainKeys));
       ShutdownHook.stopAtExit(server::close);
       Path publicKey = directory.publicKeyFile();
       print(
@@ -67,5 +68,13 @@ public final class WitnessCommand extends BaseCommand {
       new CountDownLatch(1).await();
     }
     return Exit.DONE;
+  }
+
+  private Verifier presentKeys() {
+    try {
+      return KeyOption.read(key);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("the witness cannot read its key file", e);
+    }
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A witness's files: its key, its public key, and the last checkpoint that it cosigned. One process
@@ -48,7 +49,7 @@ public final class WitnessDirectory implements AutoCloseable {
   }
 
   /** Makes a key of this name if there is none yet. */
-  public Witness witness(String name, Verifier cluster, List<VerifierKey> plainKeys)
+  public Witness witness(String name, Supplier<Verifier> cluster, List<VerifierKey> plainKeys)
       throws IOException {
     Path saved = directory.resolve(CHECKPOINT);
     if (Files.notExists(directory.resolve(KEY))) {

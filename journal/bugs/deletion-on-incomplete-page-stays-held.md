@@ -1,4 +1,4 @@
-# Open: a deleted Consent's grant stays held after a whole export
+# A deleted Consent's grant stayed held after a whole export
 
 ## Who found it
 A model tester.
@@ -25,3 +25,9 @@ None.
 ## A second look
 The test's export is the same as one from before the deleted Consent was made, which must settle nothing. So only more
 input could tell them apart, such as the time of an export. Nothing was built.
+
+## The fix in 0.6.0
+
+Under [one rule for the age of exports](../newer-exports.md), that input is the Bundles' own time or `--exported`. The two expected
+failures demanded a revoke on an export that could not be told from an older one. They now give the export's time, and
+pass. Without a time the grant stays held, and the command names the remedy.

@@ -38,7 +38,8 @@ In `IncompleteKnowledgeIT`, `aDeletedConsentsGrantOutlastsAnExportThatStillHasTh
 If either Consent lacks `meta.lastUpdated`, another Consent's withdrawal no longer settles the hold by itself. Nothing was
 timed.
 
-## What the release has
+## The fix in 0.6.0
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+The fix above was replaced by [one rule for the age of exports](../newer-exports.md). A hold of an earlier release now waits for
+proof against every Consent that takes its grant away, so nothing has to be guessed.
+`norDoesOneWhoseConsentsHaveNoTimeOfWriting` passes, and this is closed.

@@ -1,4 +1,4 @@
-# Partly open: an export from between two replacements revokes the grant
+# An export from between two replacements revoked the grant
 
 ## Who found it
 A model tester, with random histories. Release 0.5.0 has it too.
@@ -22,7 +22,7 @@ For the second form, I held any grant that the files themselves give in a versio
 they have a Consent about it which was written later. The new test passed, but both tests of `ConsentModelIT` that I ran
 failed on the set of live grants. They load versions in any order as whole exports, and expect each revoke at once.
 
-## What is left
+## What that left
 The second form is open. A fix seems to need the record to remember that a withdrawal came from an incomplete load, which
 changes its format. By the code, the hold for files that may be part of an export also keeps only its first cause.
 
@@ -35,7 +35,8 @@ A grant can have several holds for missing pages, one for each such load. If the
 [can stay held](deletion-on-incomplete-page-stays-held.md) until that history is loaded with all its pages. Nothing was
 timed.
 
-## What the release has
+## The fix in 0.6.0
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+The holds for each cause were replaced by [one rule for the age of exports](../newer-exports.md), which closes both forms. The record
+remembers which Consents came from an incomplete load, in a set that it already had. Both expected failures in
+`SecondWithdrawalIT` pass unchanged.

@@ -1,4 +1,4 @@
-# Open: two withdrawals on one page get one hold
+# Two withdrawals on one page got one hold
 
 ## Who found it
 
@@ -26,7 +26,7 @@ None was tried, since it was found too late to be tested. A hold for each tied c
 
 None.
 
-## What the release has
+## The fix in 0.6.0
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+Under [one rule for the age of exports](../newer-exports.md), both Consents are marked, and an export must be no older than either.
+The test passes unchanged.

@@ -1,4 +1,4 @@
-# Open: a grant stays held if the second cause of its hold is deleted
+# A grant stayed held once the second cause of its hold had vanished
 
 ## Who found it
 
@@ -27,7 +27,7 @@ random histories, that fix made 10 better and none worse. The README lists this 
 
 An operator must load the history, or use `--overrule`.
 
-## What the release has
+## The fix in 0.6.0
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+Under [one rule for the age of exports](../newer-exports.md), an export that began after the second withdrawal revokes the grant. The
+test now gives that time, and passes.

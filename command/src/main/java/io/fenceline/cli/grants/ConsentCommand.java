@@ -20,6 +20,7 @@ import io.fenceline.fhir.SharedZone;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -80,8 +81,15 @@ public final class ConsentCommand extends ClientCommand {
   boolean whole;
 
   @Option(
-      names = "--release",
+      names = "--exported",
+      paramLabel = "TIME",
       order = 5,
+      description = "When the export began. Default: the earliest time in its Bundles.")
+  @Nullable Instant exported;
+
+  @Option(
+      names = "--release",
+      order = 6,
       description =
           "Let the grants stand that these Consents leave in doubt, and lift their holds.")
   boolean release;
@@ -89,14 +97,14 @@ public final class ConsentCommand extends ClientCommand {
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      order = 6,
+      order = 7,
       description =
           "The time zone of dates without a time. Default: that of the cluster's first reader of Consents.")
   @Nullable ZoneId zone;
 
   @Option(
       names = "--accept-gap",
-      order = 7,
+      order = 8,
       description =
           "In place of files: let Consents from before a restore grant again. It needs the role admin.")
   boolean acceptGap;
@@ -152,6 +160,9 @@ public final class ConsentCommand extends ClientCommand {
     ConsentReport report = new ConsentReport(client(), dryRun, this::note);
     ZoneId used = zone == null ? SharedZone.of(client()) : zone;
     ConsentBatch batch = new ConsentBatch(Clock.system(used), report);
+    if (exported != null) {
+      batch.exportedAt(exported);
+    }
     long resources = 0;
     for (Path file : files) {
       resources += ConsentFile.read(file, batch::add);

@@ -95,6 +95,26 @@ class ConsentIT extends OnLocalCluster {
   }
 
   @Test
+  void onlyAnExportThatBeganLaterRevokesWhatAMissingPageLeftHeld() throws Exception {
+    run(0, "", permit("gil"));
+    run(
+        4,
+        "",
+        """
+        {"resourceType":"Bundle","type":"history","link":[{"relation":"next","url":"?page=2"}],\
+        "entry":[{"request":{"method":"DELETE","url":"Consent/gil-diary"}}]}\
+        """);
+    String other = permit("gil").replace("diary", "coach");
+    for (String time : List.of("", " --exported 2026-03-01T09:30:00Z")) {
+      assertThat(run(4, " --whole" + time, other).err()).contains("STAYS HELD", "--exported");
+    }
+    assertThat(run(2, " --whole --exported 2999-01-01T00:00:00Z", other).err()).contains("future");
+    assertThat(live("gil")).containsExactlyInAnyOrder("diary", "coach");
+    run(0, " --whole --exported " + Instant.now(), other);
+    assertThat(live("gil")).containsExactly("coach");
+  }
+
+  @Test
   void aFileOfGrantsLeavesAWithdrawnGrantToItsReplacement() throws Exception {
     run(0, "", permit("flo"));
     run(0, "", permit("flo").replace("active", "inactive"));

@@ -53,7 +53,7 @@ final class Arrivals {
           previous.put(id, version);
         }
       }
-      given.add(new Given(one.place(), version, List.of(), one.isRecalled()));
+      given.add(new Given(one.place(), version, List.of(), one.origin()));
     }
   }
 

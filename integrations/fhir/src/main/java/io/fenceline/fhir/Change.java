@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,15 @@ record Change(
         AppNames.noting(
             before.with(versions, standing, now).puttingOffLifts(arrivals.liftsPutOff),
             given.stream());
-    return new Change(patient, before, after, arrivals, restamped, false, now);
+    Set<String> ofAPart =
+        given.stream()
+            .filter(one -> one.isFromAPart(standing))
+            .map(Given::consent)
+            .filter(one -> advances(one, before, after))
+            .map(Consent::id)
+            .collect(Collectors.toSet());
+    return new Change(
+        patient, before, after.fromAPart(ofAPart, true), arrivals, restamped, false, now);
   }
 
   Change asWeighed() {
@@ -120,10 +129,32 @@ record Change(
 
   /** Whether the run itself has read a newest version of the Consent that is not of some kind. */
   boolean hasRead(Consent consent, Predicate<Consent> outdated) {
-    List<Consent> read =
-        given().stream().filter(one -> !one.isRecalled()).map(Given::consent).toList();
+    List<Consent> read = read().toList();
     return notGainsaid(consent, outdated)
         .anyMatch(one -> read.contains(one) && !consent.version().follows(one.version()));
+  }
+
+  boolean hasReadAny(String id, Predicate<Consent> kind) {
+    return read().filter(version -> version.id().equals(id)).anyMatch(kind);
+  }
+
+  private Stream<Consent> read() {
+    return given().stream().filter(one -> one.origin() == Given.Origin.READ).map(Given::consent);
+  }
+
+  /** Whether the run brings a version of that Consent which is news, and is not an older one. */
+  boolean advances(String id) {
+    return given().stream()
+        .filter(one -> one.origin() != Given.Origin.RECALLED)
+        .map(Given::consent)
+        .anyMatch(one -> one.id().equals(id) && advances(one, before, after));
+  }
+
+  private static boolean advances(Consent version, PatientRecord before, PatientRecord after) {
+    String id = version.id();
+    return !after.agreesOn(id, before)
+        && Stream.of(after.consents().get(id), after.provisional().get(id))
+            .noneMatch(known -> known != null && known.version().follows(version.version()));
   }
 
   /** The first version that had the end that the permit has now. */

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consents, and Bundles of them, that are all read before any is applied. It serves the {@code
@@ -51,6 +52,7 @@ public final class ConsentBatch {
   private final Map<RefusedDenial, String> refusedDenials = new LinkedHashMap<>();
   private final List<Consent> closedDenials = new ArrayList<>();
   private boolean onlyPages = true;
+  private @Nullable Instant exported;
 
   /** Dates without a time are taken to be in the clock's zone. */
   public ConsentBatch(Clock clock, Outcome outcome) {
@@ -62,6 +64,22 @@ public final class ConsentBatch {
   public void add(String place, JsonNode resource) {
     onlyPages &= Pages.isPage(resource);
     read(place, resource);
+  }
+
+  /** Says when the export began. Its pages' own times count instead if they are earlier. */
+  public void exportedAt(Instant began) {
+    if (began.isAfter(Instant.now().plusSeconds(ConsentReader.CLOCK_SLACK_SECONDS))) {
+      throw new IllegalArgumentException("an export cannot have begun in the future, at " + began);
+    }
+    exported = began;
+  }
+
+  private @Nullable Instant began() {
+    Instant stated = pages.began();
+    if (exported != null) {
+      return stated.isBefore(exported) ? stated : exported;
+    }
+    return onlyPages && pages.allHaveTimes() && !stated.isAfter(Instant.now()) ? stated : null;
   }
 
   private void read(String place, JsonNode resource) {
@@ -94,7 +112,8 @@ public final class ConsentBatch {
             (id, grant) -> options.contains(Option.EXTEND),
             id -> options.contains(Option.OVERRULE),
             source(options),
-            options.contains(Option.RELEASE));
+            options.contains(Option.RELEASE),
+            began());
     if (standing.source() == Standing.Source.LACKS_PAGES) {
       outcome.unmet(new Outcome.Unmet("the Bundles", Outcome.Kind.DOUBTFUL, null, LACKS_A_PAGE));
     }

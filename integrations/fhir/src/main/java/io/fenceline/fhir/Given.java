@@ -13,10 +13,16 @@ import java.util.List;
  *     Consent that is not active has here the permits that give an app two names, as having always
  *     been over. One that was entered in error has all of them, ending at {@link #IN_ERROR}. A
  *     denial has one with no scope for each app that it names twice.
- * @param isRecalled whether only the {@link IdRecord} has it, and the run has read another version
  */
-record Given(
-    String place, Consent consent, List<Consent.Permit> pastTheirEnds, boolean isRecalled) {
+record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds, Origin origin) {
+  enum Origin {
+    READ,
+    /** Only the {@link IdRecord} has it, and the run has read another version. */
+    RECALLED,
+    /** The same, and the record had it from files that were no whole export. */
+    RECALLED_FROM_A_PART
+  }
+
   static final Comparator<Given> OLDEST_FIRST =
       Comparator.comparing(given -> given.consent.version(), Version.ORDER);
 
@@ -28,7 +34,11 @@ record Given(
   }
 
   Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) {
-    this(place, consent, pastTheirEnds, false);
+    this(place, consent, pastTheirEnds, Origin.READ);
+  }
+
+  boolean isFromAPart(Standing ofRun) {
+    return origin == Origin.READ ? ofRun.isOfAPart() : origin == Origin.RECALLED_FROM_A_PART;
   }
 
   boolean isInError() {
@@ -41,6 +51,6 @@ record Given(
             .filter(
                 one -> one.target().scope().isEmpty() || other.withdrawn().contains(one.target()))
             .toList();
-    return new Given(place, other, its, isRecalled);
+    return new Given(place, other, its, origin);
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.FencelineClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param patients the newest version that named each
  * @param emptied the newest version that says nothing, such as a deletion
  * @param suspended the newest that is a draft, or was refused
+ * @param namelessFromAPart whether the newest of those two came from files that were no whole
+ *     export
  */
 record IdRecord(
-    Map<String, Version> patients, @Nullable Version emptied, @Nullable Version suspended) {
-  static final IdRecord EMPTY = new IdRecord(Map.of(), null, null);
+    Map<String, Version> patients,
+    @Nullable Version emptied,
+    @Nullable Version suspended,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean namelessFromAPart) {
+  static final IdRecord EMPTY = new IdRecord(Map.of(), null, null, false);
   static final int MAX_PATIENTS = 100;
 
   static RecordStore<IdRecord> store(FencelineClient client) {
@@ -58,15 +64,34 @@ record IdRecord(
   }
 
   IdRecord with(Consent consent) {
+    return with(consent, Standing.NONE);
+  }
+
+  IdRecord with(Consent consent, Standing standing) {
     Version version = consent.version();
     if (!consent.patient().isEmpty()) {
       Map<String, Version> named = new TreeMap<>(patients);
       named.merge(consent.patient(), version, Version::latest);
-      return new IdRecord(named, emptied, suspended);
+      return new IdRecord(named, emptied, suspended, namelessFromAPart);
     }
-    return consent.provisional()
-        ? new IdRecord(patients, emptied, suspended == null ? version : suspended.latest(version))
-        : new IdRecord(patients, emptied == null ? version : emptied.latest(version), suspended);
+    IdRecord next =
+        consent.provisional()
+            ? new IdRecord(patients, emptied, latest(suspended, version), namelessFromAPart)
+            : new IdRecord(patients, latest(emptied, version), suspended, namelessFromAPart);
+    boolean isNewest =
+        Stream.of(emptied, suspended).noneMatch(known -> known != null && known.follows(version));
+    return isNewest && !(standing.isOfAPart() && next.equals(this))
+        ? new IdRecord(patients, next.emptied, next.suspended, standing.isOfAPart())
+        : next;
+  }
+
+  private static Version latest(@Nullable Version known, Version version) {
+    return known == null ? version : known.latest(version);
+  }
+
+  /** The patients to whom a version as new as this one has moved the Consent. */
+  List<String> namedBy(Version version) {
+    return patients.keySet().stream().filter(one -> version.equals(patients.get(one))).toList();
   }
 
   /** For each patient, the versions that did not name them, as versions that give them nothing. */

@@ -1,6 +1,9 @@
 package io.fenceline.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -11,7 +14,7 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whether a page is missing from the exports that one command has read.
+ * Tells whether a page is missing from the exports that one command has read, and when they began.
  *
  * <p>A server's link to a page need not equal that page's link to itself, and not every server
  * links backwards. So links are followed where they match, and otherwise the exports that begin are
@@ -46,6 +49,9 @@ final class Pages {
   private long entries;
   private long largestTotal;
 
+  private boolean allHaveTimes = true;
+  private Instant began = Instant.MAX;
+
   static boolean isPage(JsonNode resource) {
     return resource.has("link") || resource.path("type").asText().matches("searchset|history");
   }
@@ -53,6 +59,16 @@ final class Pages {
   void add(JsonNode bundle) {
     if (!isPage(bundle)) {
       return;
+    }
+    Instant made =
+        Stream.of("/timestamp", "/meta/lastUpdated")
+            .flatMap(part -> time(bundle.at(part)))
+            .min(Instant::compareTo)
+            .orElse(null);
+    if (made == null) {
+      allHaveTimes = false;
+    } else if (made.isBefore(began)) {
+      began = made;
     }
     Map<String, String> links = new HashMap<>();
     for (JsonNode link : bundle.path("link")) {
@@ -80,6 +96,24 @@ final class Pages {
     }
     if (bundle.has("total")) {
       largestTotal = Math.max(largestTotal, page.isWhole ? 0 : total);
+    }
+  }
+
+  /** The earliest time that any page states, or else the latest time that there is. */
+  Instant began() {
+    return began;
+  }
+
+  boolean allHaveTimes() {
+    return allHaveTimes;
+  }
+
+  /** A time that cannot be read proves nothing, and must not keep a page's Consents out. */
+  private static Stream<Instant> time(JsonNode text) {
+    try {
+      return Stream.of(OffsetDateTime.parse(text.asText()).toInstant());
+    } catch (DateTimeException unreadable) {
+      return Stream.empty();
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -24,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *     SavedEnds}
  * @param claims one for each grant that any version has named or denied
  * @param said the {@linkplain Consent#fingerprint fingerprint} of every version so far, and a mark
- *     for each id that is {@linkplain #isUnfinished unfinished} and each version that is
- *     {@linkplain #isNewByNumber new by its number} or {@linkplain #notReadAgain not read again}
+ *     for each id that is {@linkplain #isUnfinished unfinished} or {@linkplain #isFromAPart from a
+ *     part}, and each version that is {@linkplain #isNewByNumber new by its number} or {@linkplain
+ *     #notReadAgain not read again}
  * @param inDoubt null if there are no {@link #doubts}, so that release 0.4.0 can read the record
  */
 record PatientRecord(
@@ -218,6 +220,29 @@ record PatientRecord(
 
   private static int mark(String id) {
     return RecordStore.digest(List.of("unfinished", id));
+  }
+
+  /**
+   * Whether files that were no whole export have changed that Consent, and no whole export has
+   * shown since what else was written by then.
+   */
+  boolean isFromAPart(String id) {
+    return said.contains(partMark(id));
+  }
+
+  PatientRecord fromAPart(Set<String> ids, boolean isFromOne) {
+    TreeSet<Integer> marked = new TreeSet<>(said);
+    ids.stream().map(PatientRecord::partMark).forEach(isFromOne ? marked::add : marked::remove);
+    return new PatientRecord(consents, provisional, claims, marked, inDoubt);
+  }
+
+  private static int partMark(String id) {
+    return RecordStore.digest(List.of("from a part", id));
+  }
+
+  boolean agreesOn(String id, PatientRecord other) {
+    return Objects.equals(consents.get(id), other.consents.get(id))
+        && Objects.equals(provisional.get(id), other.provisional.get(id));
   }
 
   PatientRecord puttingOffLifts(Set<String> ids) {

@@ -15,6 +15,8 @@ import java.util.regex.Pattern;
  * @param epoch that of the ticket in doubt. A later one is not held.
  * @param id of the Consent that raises the doubt, or of the open write
  * @param dated tells a new decision under that id from a repeat. For a withdrawal, it is its time.
+ *     For a missing page, it is when a load last took the grant away. Release 0.5.0 left that at
+ *     1970.
  * @param key names the hold in its reason, and is its idempotency key
  */
 record Pause(
@@ -72,6 +74,10 @@ record Pause(
 
   Pause at(Stage reached) {
     return new Pause(kind, grant, epoch, id, dated, key, reached);
+  }
+
+  Pause dated(Instant time) {
+    return new Pause(kind, grant, epoch, id, time, key, stage);
   }
 
   boolean stands() {

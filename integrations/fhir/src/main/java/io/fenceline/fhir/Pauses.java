@@ -105,7 +105,7 @@ final class Pauses {
 
   /** A denial has no replacement, since only a later permit wins over it. */
   private void ofWithdrawal(Target grant, Standing.Source source) {
-    if (grant.scope().isEmpty() || plan.isDeniedAnew(grant)) {
+    if (grant.scope().isEmpty() || (plan.isDeniedAnew(grant) && !plan.age.isTooOldFor(grant))) {
       return;
     }
     Optional<Consent> by =
@@ -115,10 +115,7 @@ final class Pauses {
             .max(Comparator.comparing(one -> plan.change.withdrawal(one, grant).decided()));
     Optional<Pause> known = onRecord(Kind.WITHDRAWN, grant).findAny();
     if (known.isPresent()) {
-      boolean isSettled =
-          source == Standing.Source.WHOLE
-              && by.isPresent()
-              && new Causes(plan, grant).areAtHand(known.get());
+      boolean isSettled = source == Standing.Source.WHOLE && !plan.age.isTooOldFor(grant);
       if (known.get().stands() && !isSettled) {
         all.put(known.get(), Optional.empty());
       }
@@ -141,17 +138,23 @@ final class Pauses {
         && !permit.decided().first().isAfter(withdrawal.dated());
   }
 
-  /** Each cause has a pause of its own, since an export may be from between two of them. */
+  /**
+   * A grant has one such pause. If that was lifted by hand, only a new withdrawal holds it again.
+   */
   private void ofMissingPage(Target revoke) {
-    Optional<String> place = Optional.of(plan.change.firstPlace());
+    Instant now = plan.change.now();
     for (Target grant : held.liveGrants()) {
       if (RevokeHistory.covers(revoke, grant)) {
-        List<String> known = onRecord(Kind.LACKS_PAGE, grant).map(Pause::id).toList();
-        known.forEach(id -> ask(Kind.LACKS_PAGE, grant, id, Instant.EPOCH, place));
-        String newest = new Causes(plan, grant).newest();
-        if (known.isEmpty() || !newest.isEmpty()) {
-          ask(Kind.LACKS_PAGE, grant, newest, Instant.EPOCH, place);
-        }
+        boolean anew = plan.age.learnsOfAWithdrawal(grant);
+        Pause pause =
+            onRecord(Kind.LACKS_PAGE, grant)
+                .filter(known -> known.stands() || !anew)
+                .max(Comparator.comparing(Pause::stands))
+                .map(
+                    known -> anew || known.dated().equals(Instant.EPOCH) ? known.dated(now) : known)
+                .orElseGet(() -> fresh(Kind.LACKS_PAGE, grant, "", now, Stage.ASKED));
+        all.keySet().removeIf(one -> one.kind() == Kind.LACKS_PAGE && one.grant().equals(grant));
+        all.put(pause, Optional.of(plan.change.firstPlace()));
       }
     }
   }
@@ -279,8 +282,12 @@ final class Pauses {
     Stage stage = known.filter(one -> !one.stands()).map(Pause::stage).orElse(Stage.ASKED);
     return known
         .filter(one -> one.epoch() == epoch)
-        .orElseGet(
-            () -> new Pause(kind, grant, epoch, id, dated, UUID.randomUUID().toString(), stage));
+        .orElseGet(() -> fresh(kind, grant, id, dated, stage));
+  }
+
+  private Pause fresh(Kind kind, Target grant, String id, Instant dated, Stage stage) {
+    int epoch = held.state(grant).epoch();
+    return new Pause(kind, grant, epoch, id, dated, UUID.randomUUID().toString(), stage);
   }
 
   /** A doubt about a permit outlasts the ticket, since the permit would give the next one too. */

@@ -47,6 +47,11 @@ final class Plan {
   static final String PART_DENIED =
       "Consent.provision.class is denied, but a live grant gives more than that type";
 
+  private static final String MAY_BE_OLDER =
+      "these files may be older than a withdrawal whose replacement they would lack, so ITS GRANT"
+          + " STAYS HELD; load all pages of that withdrawal's export in one command, or export again"
+          + " and give --whole and --exported";
+
   /** The cases of the holds that a request for a grant closes. */
   private static final Set<String> GIVE_WAY = Set.of(IN_DOUBT, UNCONFIRMED, WITHDRAWN);
 
@@ -61,6 +66,7 @@ final class Plan {
   final Holdings held;
   final Findings findings;
   final Decisions decisions;
+  final ExportAge age;
   final List<Consent> inEffect;
   final Map<Target, Wanted> wanted = new LinkedHashMap<>();
 
@@ -104,6 +110,7 @@ final class Plan {
     inEffect = decisions.inEffect;
     seen = change.before().inEffect(now).stream().collect(Collectors.groupingBy(Consent::id));
     unread = new UnreadPermits(change, decisions, standing.source(), gap);
+    age = new ExportAge(this, standing);
     spared = new SparedGrants(this);
     inEffect.forEach(consent -> consent.permits().forEach(permit -> weigh(consent, permit)));
     wanted.values().forEach(this::planGrant);
@@ -366,7 +373,7 @@ final class Plan {
     return false;
   }
 
-  private Instant denialTime(Consent consent) {
+  Instant denialTime(Consent consent) {
     Instant dated = change.denial(consent).decidedAt();
     Instant latest = consent.decided().last();
     return dated.isAfter(latest) ? latest : dated;
@@ -464,6 +471,9 @@ final class Plan {
         && denial.except().isEmpty()
         && ended.stream().allMatch(held::isClaimed)
         && wanted.keySet().stream().noneMatch(kept -> RevokeHistory.covers(whole, kept))
+        && held.claims.keySet().stream()
+            .filter(grant -> RevokeHistory.covers(whole, grant) && held.hasTickets(grant))
+            .noneMatch(age::isTooOldFor)
         && !isRevoked(whole)) {
       revokes.keySet().removeIf(narrower -> RevokeHistory.covers(whole, narrower));
       revokes.put(whole, ended.size());
@@ -499,22 +509,14 @@ final class Plan {
    * run cannot count may give it. If one has taken it away, it is held meanwhile.
    */
   private boolean awaitsAnotherConsent(Target grant) {
-    List<Pause> waiting =
-        change.after().doubts().pauses().stream()
-            .filter(one ->
-                one.kind() == Pause.Kind.LACKS_PAGE
-                    && one.stands()
-                    && one.grant().equals(grant)
-                    && one.epoch() == held.state(grant).epoch())
-            .toList();
     List<Consent> atHand = inEffect.stream().filter(findings::isOfThisRun).toList();
-    Causes causes = new Causes(this, grant);
-    boolean waits = !waiting.stream().allMatch(causes::areAtHand);
+    boolean waits = age.mayLackReplacementOf(grant);
     if (waits && isOfFiles() && standing.source() != Standing.Source.LACKS_PAGES) {
-      causes.reportWaiting();
+      atHand.stream().limit(1).forEach(one -> findings.report(one, REFUSED, null, MAY_BE_OLDER));
     }
     if (unread.of(grant).isPresent()) {
-      if (waiting.isEmpty()
+      if (!waits
+          && !age.isWaiting(grant)
           && atHand.stream()
               .noneMatch(one ->
                   one.withdrawn().contains(grant) && (isNew(one, grant) || unread.areMissed))) {

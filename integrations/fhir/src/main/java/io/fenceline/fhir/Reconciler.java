@@ -259,7 +259,7 @@ final class Reconciler {
         if (next.mayBeRestamped(given.consent()) && !standing.overrules().test(stored.name())) {
           outcome.unmet(new Unmet(place, Outcome.Kind.REFUSED, null, Plan.RESTAMPED));
         } else if (next.hasRoomFor(given.consent())) {
-          next = next.with(given.consent());
+          next = next.with(given.consent(), standing);
           versions.add(given);
         } else {
           String why = "Consent.id has been used for over " + IdRecord.MAX_PATIENTS + " patients";
@@ -274,7 +274,8 @@ final class Reconciler {
                 .map(Given::consent)
                 .filter(one -> !one.patient().equals(implied.patient()))
                 .allMatch(one -> implied.version().follows(one.version()));
-        versions.add(new Given(place, implied, List.of(), isRecalled));
+        Given.Origin origin = isRecalled ? recalled(next, implied) : Given.Origin.READ;
+        versions.add(new Given(place, implied, List.of(), origin));
       }
       found.put(stored.name(), versions);
       if (mode == Mode.APPLY && !next.equals(stored.value())) {
@@ -285,6 +286,17 @@ final class Reconciler {
     found.keySet().removeAll(again);
     found.values().forEach(named::addAll);
     return again;
+  }
+
+  /** If the version has moved its Consent, the other patient's record knows where it came from. */
+  private Given.Origin recalled(IdRecord record, Consent implied) {
+    List<String> movedTo = record.namedBy(implied.version());
+    boolean fromAPart =
+        movedTo.isEmpty()
+            ? record.namelessFromAPart()
+            : patients.read(movedTo).stream()
+                .anyMatch(one -> one.value().isFromAPart(implied.id()));
+    return fromAPart ? Given.Origin.RECALLED_FROM_A_PART : Given.Origin.RECALLED;
   }
 
   /** Names a version that loses only by its number, or else has it count as written now. */
@@ -481,7 +493,7 @@ final class Reconciler {
       plan.grants.clear();
     } else if (mode == Mode.APPLY) {
       Set<String> marked = new HashSet<>(plan.findings.onlyOnce);
-      kept = kept.marking(marked, true);
+      kept = plan.age.notedIn(kept.marking(marked, true));
       change.given().stream()
           .map(given -> given.consent().id())
           .filter(kept::isUnfinished)

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -39,6 +40,12 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
 
   /** Only for a record that has {@link Doubts}, so that older programs read all others. */
   private static final String WITH_DOUBTS = "2:";
+
+  /**
+   * Only for an id that is {@linkplain IdRecord#namelessFromAPart deleted or a draft in a part of
+   * an export}.
+   */
+  private static final String WITH_ORIGIN = "3:";
 
   private static final ObjectMapper JSON =
       new ObjectMapper()
@@ -78,9 +85,14 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    boolean doubts = value instanceof PatientRecord record && record.inDoubt() != null;
-    return (doubts ? WITH_DOUBTS : FORMAT)
-        + Base64.getEncoder().encodeToString(bytes.toByteArray());
+    return formatOf(value) + Base64.getEncoder().encodeToString(bytes.toByteArray());
+  }
+
+  private static String formatOf(Object value) {
+    if (value instanceof IdRecord id && id.namelessFromAPart()) {
+      return WITH_ORIGIN;
+    }
+    return value instanceof PatientRecord record && record.inDoubt() != null ? WITH_DOUBTS : FORMAT;
   }
 
   static <V> V convert(Object value, Class<V> type) {
@@ -117,7 +129,7 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
   }
 
   static <T> T decode(String value, Class<T> type) {
-    if (!value.startsWith(FORMAT) && !value.startsWith(WITH_DOUBTS)) {
+    if (Stream.of(FORMAT, WITH_DOUBTS, WITH_ORIGIN).noneMatch(value::startsWith)) {
       throw new IllegalStateException("a later release has written a Consent's record; upgrade");
     }
     byte[] bytes = Base64.getDecoder().decode(value.substring(FORMAT.length()));

@@ -1,8 +1,10 @@
 package io.fenceline.fhir;
 
 import io.fenceline.receipt.Target;
+import java.time.Instant;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the source of some Consents knows of them, beyond what they say. Each test takes an id.
@@ -10,16 +12,31 @@ import java.util.function.Predicate;
  * @param mayExtend whether that Consent is newer than any end that one of its grants has
  * @param overrules whether it is newer than whatever its dates cannot be ordered against
  * @param releases whether the grants stand that they leave in doubt
+ * @param exported when their export began, if that is known
  */
 record Standing(
     BiPredicate<String, Target> mayExtend,
     Predicate<String> overrules,
     Source source,
-    boolean releases) {
+    boolean releases,
+    @Nullable Instant exported) {
   static final Standing NONE = new Standing((id, grant) -> false, id -> false, Source.WHOLE, false);
 
+  Standing(
+      BiPredicate<String, Target> mayExtend,
+      Predicate<String> overrules,
+      Source source,
+      boolean releases) {
+    this(mayExtend, overrules, source, releases, null);
+  }
+
+  /** Whether they come from files that may leave a withdrawal's replacement out. */
+  boolean isOfAPart() {
+    return source == Source.PERHAPS_A_PART || source == Source.LACKS_PAGES;
+  }
+
   Standing overrulingNothing() {
-    return new Standing(mayExtend, id -> false, source, releases);
+    return new Standing(mayExtend, id -> false, source, releases, exported);
   }
 
   enum Source {

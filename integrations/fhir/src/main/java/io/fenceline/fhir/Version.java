@@ -21,7 +21,7 @@ record Version(long number, @Nullable Instant updated, Span dated) {
           .thenComparing(version -> version.dated.first());
 
   /** A server may stamp a write when its transaction begins, and so before an earlier version. */
-  private static final Duration STAMP_SLACK = Duration.ofMinutes(1);
+  static final Duration STAMP_SLACK = Duration.ofMinutes(1);
 
   /** The time of a version that a server has only shown as the one that a write replaces. */
   static final Instant ONLY_STORED = Instant.EPOCH;

@@ -4,6 +4,7 @@ import static io.fenceline.client.FencelineClient.await;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
@@ -25,9 +26,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -328,6 +331,60 @@ class ConsentModelIT {
                 .distinct()
                 .flatMap(patient -> await(client.holdsOf(patient)).stream()))
         .isEmpty();
+  }
+
+  @Test
+  void exportsOfAnyAgeBetweenIncompleteOnesCostNoReplacedConsentItsTickets() {
+    List<Succession> patients =
+        IntStream.range(0, 2 * HISTORIES)
+            .mapToObj(i -> Succession.generate(random, "replaced" + i))
+            .toList();
+    Load.of(client, false, export(patients, one -> one.entries(0, true, n -> true)));
+    List<Target> lasting =
+        patients.stream().filter(Succession::lasts).map(Succession::grant).toList();
+    List<Target> over =
+        patients.stream().filter(one -> !one.lasts()).map(Succession::grant).toList();
+    Map<Target, GrantState> before = states(lasting);
+    int everHeld = 0;
+    for (int round = 0; round < PAGES; round++) {
+      ObjectNode page =
+          export(
+              patients,
+              one ->
+                  one.entries(
+                      1 + random.nextInt(Succession.DAYS), true, n -> random.nextInt(3) == 0));
+      page.putArray("link").addObject().put("relation", "next").put("url", "?page=2");
+      Load.of(client, false, page);
+      everHeld += held(lasting).size();
+
+      int day = random.nextInt(Succession.DAYS + 1);
+      ObjectNode whole = export(patients, one -> one.entries(day, random.nextBoolean(), n -> true));
+      if (round % 2 == 0) {
+        Load.of(client, false, whole);
+      } else {
+        Load.exportedAt(client, Succession.time(day).plusSeconds(3_600), whole);
+      }
+      Map<Target, GrantState> after = states(lasting);
+      assertThat(patients)
+          .filteredOn(one ->
+              one.lasts() && !Objects.equals(after.get(one.grant()), before.get(one.grant())))
+          .as("the patients who lost a ticket to the export of day %d", day)
+          .isEmpty();
+    }
+    assertThat(everHeld).isGreaterThan(HISTORIES / 10);
+
+    Load.of(client, false, export(patients, one -> one.entries(Succession.DAYS, true, n -> true)));
+    assertThat(states(lasting)).isEqualTo(before);
+    assertThat(held(lasting)).isEmpty();
+    assertThat(states(over).values()).containsOnly(new GrantState(1, null));
+    assertThat(held(over)).isEmpty();
+  }
+
+  private static ObjectNode export(
+      List<Succession> patients, Function<Succession, ArrayNode> entries) {
+    ObjectNode bundle = History.bundle(List.of());
+    patients.forEach(one -> bundle.withArrayProperty("entry").addAll(entries.apply(one)));
+    return bundle;
   }
 
   /** Makes, through the API, a grant for one type that about every third version speaks of. */

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.List;
@@ -328,9 +327,6 @@ class IncompleteKnowledgeIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(
-      name = "deletion-on-incomplete-page-stays-held",
-      failsWith = "a deleted Consent's grants")
   void aWholeExportRevokesWhatADeletionLeftHeldForAMissingPage() {
     load(consent("a", V1));
     var page = (ObjectNode) firstOfTwoPages(consent("b", V1, GOALS));
@@ -341,7 +337,7 @@ class IncompleteKnowledgeIT extends OnePatient {
         .put("url", "Consent/a" + patient);
     loadPart(page);
     assertThat(usable()).doesNotContain(diary);
-    load(consent("b", V1, GOALS));
+    Load.exportedAt(client, Instant.now(), consent("b", V1, GOALS));
     assertThat(live()).as("a deleted Consent's grants").doesNotContain(diary);
   }
 
@@ -414,7 +410,6 @@ class IncompleteKnowledgeIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(name = "older-export-revokes-held-deletion", failsWith = "the held grant's epoch")
   void norDoesOneWhoseConsentsHaveNoTimeOfWriting() {
     String first = "/meta={'versionId':'1'}";
     JsonNode[] older = {consent("0-former", first, INACTIVE), consent("a", first)};
@@ -423,6 +418,16 @@ class IncompleteKnowledgeIT extends OnePatient {
     forgetWhatTheHoldsAreFor();
     load(older);
     assertThat(state().epoch()).as("the held grant's epoch").isZero();
+  }
+
+  @Test
+  void aHoldOfAnEarlierReleaseCountsFromWhenThisOneFirstSeesIt() {
+    deleteOnAnIncompletePage();
+    forgetWhatTheHoldsAreFor();
+    Load.exportedAt(client, Instant.now(), consent("b", V1, GOALS));
+    assertThat(state().epoch()).isZero();
+    Load.exportedAt(client, Instant.now(), consent("b", V1, GOALS));
+    assertThat(state()).isEqualTo(new GrantState(1, null));
   }
 
   /** Leaves the patient's record as release 0.5.0 writes it. */
@@ -434,11 +439,17 @@ class IncompleteKnowledgeIT extends OnePatient {
         doubts.pauses().stream()
             .map(one ->
                 new Pause(
-                    one.kind(), one.grant(), one.epoch(), "", one.dated(), one.key(), one.stage()))
+                    one.kind(),
+                    one.grant(),
+                    one.epoch(),
+                    "",
+                    Instant.EPOCH,
+                    one.key(),
+                    one.stage()))
             .toList();
     assertThat(nameless).hasSize(1);
-    records.write(
-        List.of(RecordStore.update(stored, stored.value().with(doubts.withPauses(nameless)))));
+    PatientRecord unmarked = stored.value().fromAPart(stored.value().consents().keySet(), false);
+    records.write(List.of(RecordStore.update(stored, unmarked.with(doubts.withPauses(nameless)))));
   }
 
   private JsonNode takingAway(String how) {

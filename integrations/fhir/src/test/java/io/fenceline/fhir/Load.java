@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** One run, and what it reported. */
 final class Load implements Outcome {
@@ -38,8 +39,21 @@ final class Load implements Outcome {
   }
 
   static Load with(FencelineClient client, Set<Option> options, JsonNode... resources) {
+    return with(client, options, batch -> {}, resources);
+  }
+
+  static Load exportedAt(FencelineClient client, Instant began, JsonNode... resources) {
+    return with(client, Set.of(Option.WHOLE), batch -> batch.exportedAt(began), resources);
+  }
+
+  private static Load with(
+      FencelineClient client,
+      Set<Option> options,
+      Consumer<ConsentBatch> setUp,
+      JsonNode[] resources) {
     Load load = new Load();
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), load);
+    setUp.accept(batch);
     for (JsonNode resource : resources) {
       batch.add("here", resource);
     }

@@ -7,6 +7,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PatientRecordTest {
@@ -38,8 +39,22 @@ class PatientRecordTest {
     assertThat(RecordStore.decode(PATIENT_IN_FORMAT_1, PatientRecord.class)).isEqualTo(known);
     assertThat(RecordStore.decode(ID_IN_FORMAT_1, IdRecord.class))
         .isEqualTo(IdRecord.EMPTY.with(consent));
-    assertThatThrownBy(() -> RecordStore.decode("3:", IdRecord.class))
+    assertThatThrownBy(() -> RecordStore.decode("4:", IdRecord.class))
         .hasMessageContaining("later release");
+  }
+
+  @Test
+  void onlyADeletionFromAPartOfAnExportNeedsTheThirdFormat() {
+    Consent deletion = Consent.empty(consent.id(), "", consent.version(), false);
+    Standing part =
+        new Standing((id, grant) -> false, id -> false, Standing.Source.LACKS_PAGES, false);
+    IdRecord deleted = IdRecord.EMPTY.with(deletion, part);
+    assertThat(RecordStore.encode(deleted)).startsWith("3:");
+    assertThat(RecordStore.decode(RecordStore.encode(deleted), IdRecord.class)).isEqualTo(deleted);
+    assertThat(RecordStore.encode(deleted.with(deletion)))
+        .isEqualTo(RecordStore.encode(IdRecord.EMPTY.with(deletion)))
+        .startsWith("1:");
+    assertThat(RecordStore.encode(known.fromAPart(Set.of(consent.id()), true))).startsWith("1:");
   }
 
   @Test

@@ -1,12 +1,17 @@
 package io.fenceline.fhir;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.GrantState;
-import io.fenceline.harness.KnownBug;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One Consent is replaced by a second, and that by a third. An export is from between the two. */
 class SecondWithdrawalIT extends OnePatient {
@@ -35,9 +40,6 @@ class SecondWithdrawalIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(
-      name = "second-withdrawal-falls-to-older-export",
-      failsWith = "a grant that was given at all times")
   void anOlderExportRevokesNoGrantThatWasNotHeldYet() {
     load(permit(1));
     GrantState before = state();
@@ -49,9 +51,6 @@ class SecondWithdrawalIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(
-      name = "second-withdrawal-falls-to-older-export",
-      failsWith = "a grant that was given at all times")
   void norOneThatIsHeldForTwoUnstampedWithdrawalsOnOnePage() {
     load(unstamped(permit(1)));
     GrantState before = state();
@@ -66,13 +65,141 @@ class SecondWithdrawalIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(
-      name = "deletion-on-incomplete-page-stays-held",
-      failsWith = "a grant that nothing gives")
   void aWholeExportRevokesIfTheSecondHasBeenDeletedSince() {
     holdForBothWithdrawals();
-    load(withdrawal(1));
+    Load.exportedAt(client, Instant.now(), withdrawal(1));
     assertThat(state()).as("a grant that nothing gives").isEqualTo(new GrantState(1, null));
+  }
+
+  /** The second withdrawal was written on 3 March at 9:00, and the export lacks its Consent. */
+  @ParameterizedTest
+  @CsvSource({
+    // Whether Consents have meta, the Bundle's timestamp and lastUpdated, --exported, the epoch
+    "true,,,,0",
+    "true,2026-03-02T12:00:00Z,,,0",
+    "true,2026-03-03T09:00:30Z,,,0",
+    "true,2026-03-04T00:00:00Z,,,1",
+    "true,,2026-03-04T00:00:00Z,,1",
+    "true,2026-03-04T00:00:00Z,2026-03-02T12:00:00Z,,0",
+    "true,2099-01-01T00:00:00Z,,,0",
+    "true,yesterday,,,0",
+    "true,,,2026-03-02T12:00:00Z,0",
+    "true,,,2026-03-04T00:00:00Z,1",
+    "true,2026-03-02T12:00:00Z,,now,0",
+    "false,,,,0",
+    "false,2026-03-04T00:00:00Z,,,0",
+    "false,,,2026-03-04T00:00:00Z,0",
+    "false,now,,,1",
+    "false,,,now,1"
+  })
+  void onlyAnExportThatBeganLaterShowsThatNothingReplacesAConsentWhichItLacks(
+      boolean stamped, String timestamp, String lastUpdated, String exported, int epoch) {
+    load(stamped ? permit(1) : unstamped(permit(1)));
+    JsonNode first = stamped ? withdrawal(1) : unstamped(withdrawal(1));
+    loadIncomplete(first);
+    loadIncomplete(stamped ? withdrawal(2) : unstamped(withdrawal(2)));
+    String now = Instant.now().toString();
+    ObjectNode page = Samples.page("Consent", 1, first);
+    if (timestamp != null) {
+      page.put("timestamp", timestamp.replace("now", now));
+    }
+    if (lastUpdated != null) {
+      page.putObject("meta").put("lastUpdated", lastUpdated);
+    }
+    Load load =
+        exported == null
+            ? loadPart(page)
+            : Load.exportedAt(client, Instant.parse(exported.replace("now", now)), page);
+    assertThat(state().epoch()).isEqualTo(epoch);
+    assertThat(usable()).isEmpty();
+    assertThat(load.notes).hasSize(1 - epoch).allMatch(note -> note.contains("--exported"));
+  }
+
+  @Test
+  void anExportFromBetweenTwoIncompleteLoadsSettlesNothing() {
+    load(unstamped(permit(1)));
+    loadIncomplete(unstamped(withdrawal(1)));
+    Instant between = Instant.now();
+    loadIncomplete(unstamped(withdrawal(2)));
+    Load.exportedAt(client, between, unstamped(withdrawal(1)));
+    assertThat(state().epoch()).isZero();
+    assertThat(usable()).isEmpty();
+  }
+
+  @Test
+  void anExportThatStillHasTheSecondPermitIsOlderWhateverTimeItClaims() {
+    holdForBothWithdrawals();
+    Load.exportedAt(client, Instant.now(), withdrawal(1), permit(2));
+    assertThat(state().epoch()).isZero();
+    assertThat(usable()).isEmpty();
+  }
+
+  @Test
+  void anOlderExportThatEndsAnotherGrantOfTheSameConsentProvesNothingByThat() {
+    load(unstamped(permit(1)));
+    GrantState before = state();
+    loadIncomplete(consent("c1", dated(1), "/provision/class/0/code='Goal'"));
+    load(unstamped(permit(1)));
+    load(unstamped(permit(1)));
+    load(unstamped(permit(2)));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void anExportCannotHaveBegunInTheFuture() {
+    assertThatThrownBy(() -> Load.exportedAt(client, Instant.now().plusSeconds(60), permit(1)))
+        .hasMessageContaining("in the future");
+    assertThat(live()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPlainFileThatHadTheSecondWithdrawalCountsAsIncomplete(boolean deleted) {
+    load(permit(1));
+    GrantState before = state();
+    ObjectNode deletion = History.bundle(List.of());
+    ObjectNode request = deletion.withArrayProperty("entry").addObject().putObject("request");
+    request.put("method", "DELETE").put("url", "Consent/c2" + patient + "/_history/2");
+    loadPart(deleted ? deletion : withdrawal(2));
+    load(withdrawal(1), permit(2));
+    assertThat(usable()).isEmpty();
+    loadPart(permit(3));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDenialInAnOlderExportEndsNoGrantThatIsHeldForALaterWithdrawal(boolean lacksAPage) {
+    load(permit(2));
+    GrantState before = state();
+    loadPart(lacksAPage ? firstOfTwo(withdrawal(2)) : withdrawal(2));
+    load(consent("no", dated(1), meta(1, 1), "/provision={'type':'deny'}"));
+    assertThat(usable()).isEmpty();
+    load(withdrawal(2), permit(3));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDenialFromAfterTheGrantWasMadeNeedsNoProof(boolean lacksAPage) {
+    load(unstamped(permit(1)));
+    JsonNode withdrawal = unstamped(withdrawal(1));
+    loadPart(lacksAPage ? firstOfTwo(withdrawal) : withdrawal);
+    String later = "/dateTime='" + Instant.now().plusSeconds(1) + "'";
+    load(consent("no", later, "/provision={'type':'deny'}"));
+    assertThat(state().epoch()).isPositive();
+    assertThat(state()).returns(null, GrantState::ticket).returns(null, GrantState::hold);
+  }
+
+  @Test
+  void onceAnExportHasBeenShownToBeNewerItsSuccessorsNeedNoTime() {
+    load(unstamped(permit(1)));
+    loadIncomplete(unstamped(withdrawal(1)));
+    Load.exportedAt(client, Instant.now(), consent("other", "/provision/class/0/code='Goal'"));
+    load(unstamped(permit(2)));
+    assertThat(usable()).contains(diary);
+    load(unstamped(withdrawal(2)));
+    assertThat(state()).isEqualTo(new GrantState(2, null));
   }
 
   private static JsonNode unstamped(JsonNode consent) {
@@ -106,8 +233,12 @@ class SecondWithdrawalIT extends OnePatient {
   }
 
   private static void loadIncomplete(JsonNode resource) {
+    loadPart(firstOfTwo(resource));
+  }
+
+  private static JsonNode firstOfTwo(JsonNode resource) {
     var page = Samples.page("Consent", 2, resource);
     page.withArrayProperty("link").addObject().put("relation", "next").put("url", "?page=2");
-    loadPart(page);
+    return page;
   }
 }

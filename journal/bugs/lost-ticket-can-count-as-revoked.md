@@ -68,3 +68,20 @@ grant's receipt and purge wait for `recover apply`. Not timed.
 
 The expected failure in `LostTicketsTest` repeats the revoke after the opening, and stays. The log must then take it for
 a new revoke, which also ends the grants that were given since.
+
+## A further look for 0.6.0
+
+The proposal was to hold a recovered app until `forget-gap`, and to revoke its grants one by one. It was not built, and the
+bug stays open. These designs were weighed on paper.
+
+| Design | Obstacle |
+| --- | --- |
+| The log accepts the revoke, holds the app, and raises each grant's cell in later entries | Until the walk ends, revoked tickets read as held. A Kafka consumer copies a held job, so revoked data would be copied after the deadline. |
+| The same, with the app's cell moved to the present band in place of the hold | Revoked tickets then read as another cluster's, and their jobs are set aside, which is also a copy. |
+| The node holds the app and walks its grants before it accepts the revoke | It is sound, but a breached app's revoke waits for a walk over every patient, and its receipt says that it ended nothing. It must also walk the grants that were given since the recovery, which nothing lists. Batches, bars and holds can revoke an app too. |
+| Hosts learn each app's recovered count, and judge old tickets against that | It is exact, and keeps the revoke in one entry. It changes the table's format, the feed, the guard and the agent, so it needs `pinned.pml` extended to apps first. It is the one to try next. |
+
+What is left is narrow. The request that does the harm is a real revoke of the app, and a log that had lost nothing would
+also purge that patient's data for it. The fault is that an operator who meant a repeat had no way to say so after the
+opening. `recover apply --app NAME` is that way: it ends only the app's recovered grants, at any time.
+`LateEvidenceIT.anAppsRevokeIsRepeatedAfterTheOpeningWithoutOvertakingTheGap` runs it.

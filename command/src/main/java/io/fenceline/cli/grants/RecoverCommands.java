@@ -3,6 +3,7 @@ package io.fenceline.cli.grants;
 import static io.fenceline.client.FencelineClient.await;
 
 import com.google.common.collect.Range;
+import io.fenceline.base.Texts;
 import io.fenceline.cli.bulk.BulkConfirm;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkSummary;
@@ -13,6 +14,7 @@ import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.SheetOptions;
 import io.fenceline.cli.grants.RecoveredGrants.Shown;
 import io.fenceline.client.Recovered;
+import io.fenceline.client.Targets;
 import io.fenceline.fhir.SharedZone;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
@@ -127,6 +129,13 @@ public final class RecoverCommands {
         description = "Exported receipts and bundles.")
     List<Path> evidence = new ArrayList<>();
 
+    @Option(
+        names = "--app",
+        paramLabel = "NAME",
+        description =
+            "An app that your own records show as revoked in the gap. It may be repeated.")
+    List<String> apps = new ArrayList<>();
+
     @Option(names = "--no-table", description = "Your word that no host's table has survived.")
     boolean noTable;
 
@@ -143,6 +152,7 @@ public final class RecoverCommands {
       GapTables saved = new GapTables(client(), state, tables, dryRun, this::note);
       Replay replay = new Replay(client(), directory.layout(), evidence, this::note);
       Result result = new Result(replay.run(dryRun), saved.apply());
+      boolean allMatched = revokeApps(state);
       while (!dryRun && !state.open()) {
         state = await(client().openRecovery()).orElseThrow();
       }
@@ -153,7 +163,29 @@ public final class RecoverCommands {
                   + "\n"
                   + result.tables().describe()
                   + (dryRun ? "" : "\nThe log now grants, and takes confirmations."));
-      return result.receipts().grantedSince() == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+      return result.receipts().grantedSince() == 0 && allMatched ? Exit.DONE : Exit.LOOK_AGAIN;
+    }
+
+    /**
+     * Ends their recovered grants one by one, since a revoke of the whole app would also end what
+     * was given since, and overtake tickets from the gap. Returns whether each had any.
+     */
+    private boolean revokeApps(Recovered state) throws IOException {
+      RecoveredGrants grants = new RecoveredGrants(client(), state);
+      int lastGap = state.lostClusters().size() - 1;
+      boolean allMatched = true;
+      for (String app : apps) {
+        int ended = grants.revokeUnder(Map.of(Targets.app(Texts.canonical(app)), lastGap), dryRun);
+        allMatched &= ended > 0;
+        note(
+            Printable.of(
+                ended == 0
+                    ? "app '%s' has no recovered grant that is live: check the spelling"
+                        .formatted(app)
+                    : "%s %,d recovered grants of app '%s'"
+                        .formatted(dryRun ? "this would revoke" : "this revoked", ended, app)));
+      }
+      return allMatched;
     }
   }
 

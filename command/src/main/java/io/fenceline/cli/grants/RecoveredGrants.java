@@ -160,17 +160,21 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
    * Revokes the recovered grants that these canonical targets cover, and none given since.
    *
    * @param lastGaps for each target, the last gap in which it was revoked
+   * @return how many it has revoked, or would
    */
-  void revokeUnder(Map<Target, Integer> lastGaps) {
+  int revokeUnder(Map<Target, Integer> lastGaps, boolean dryRun) {
+    int revoked = 0;
     for (Recovered.Page page : pages(false)) {
-      revoke(
+      List<Recovered.Item> covered =
           page.grants().stream()
               .filter(grant ->
                   Stream.concat(Stream.of(grant.target()), SheetCheck.widerThan(grant.target()))
                       .map(lastGaps::get)
                       .anyMatch(gap -> gap != null && generation(grant) <= gap))
-              .toList());
+              .toList();
+      revoked += dryRun ? covered.size() : revoke(covered);
     }
+    return revoked;
   }
 
   /**

@@ -171,7 +171,7 @@ final class Replay {
         }
       }
       if (!dryRun && !byGrant.isEmpty()) {
-        grants.revokeUnder(byGrant);
+        var _ = grants.revokeUnder(byGrant, false);
       }
       Predicate<Proven> isOfGap = one -> gapOf(one, gaps) >= (dryRun ? 0 : last);
       List<Proven> ofGap = dropped.stream().filter(isOfGap).toList();

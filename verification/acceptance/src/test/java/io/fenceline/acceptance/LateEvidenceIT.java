@@ -2,6 +2,7 @@ package io.fenceline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
@@ -45,6 +46,35 @@ class LateEvidenceIT extends OnSite {
     softly.check(() -> site.run(4, confirming(inFirstGap, "bob", "cy")));
     softly.assertThat(held()).containsExactly(labs("bob"));
     softly.assertAll();
+  }
+
+  @Test
+  void anAppsRevokeIsRepeatedAfterTheOpeningWithoutOvertakingTheGap() throws Exception {
+    site.addHost("h1");
+    var guard = site.guard("h1");
+    List<Ticket> recovered = List.of(grant("ann"), grant("eve"));
+    Path backup = new Recovery(site).backUp();
+    client.revoke(Targets.app("sleep")).await();
+    Ticket ofGap = Ticket.parse(client.grant(new Grant(labs("ann"), 1)).get());
+    site.kill(List.of("h1"));
+    recover(backup);
+    site.startAgent("h1");
+    site.ok("recover apply --no-table");
+    client.revoke(labs("ann")).await();
+    Ticket since = grant("fay");
+
+    assertThat(site.run(4, "recover apply --no-table --app slept")).contains("check the spelling");
+    assertThat(site.run(0, "recover apply --no-table --app sleep --dry-run"))
+        .contains("would revoke 1 recovered");
+    assertThat(client.lookUp(labs("eve")).get().ticket()).isNotNull();
+    site.ok("recover apply --no-table --app sleep");
+
+    Wait.until(
+        "both recovered tickets to be revoked",
+        Site.PATIENCE,
+        () -> guard.findRevoked(recovered).cardinality() == 2);
+    assertThat(guard.findRevoked(List.of(ofGap, since)).isEmpty()).isTrue();
+    assertThat(client.lookUp(labs("fay")).get().ticket()).isEqualTo(since.toString());
   }
 
   @Test

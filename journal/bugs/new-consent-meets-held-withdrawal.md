@@ -1,4 +1,4 @@
-# Open: a new consent meets a held withdrawal
+# Partly open: a new consent meets a held withdrawal
 
 ## How it shows
 
@@ -43,3 +43,23 @@ for a portal that sends only the epoch, as long as an epoch counts revokes. Noth
 Having the hold raise the epoch was proposed again, and was not built. It breaks the promise that an epoch counts the
 revokes that covered a grant, and after a lift one ticket would serve two epochs. While those promises stand, a lookup
 under the hold must give the epoch from before it, so the new request and the delayed one stay the same.
+
+## The fix in 0.6.0
+
+A request can now name the hold that its lookup showed, as `after`. The hold becomes its revoke, and the request expects
+the epoch after that one revoke. `HeldWithdrawals` has the rule, and `after.pml` is the model.
+
+I had expected this to need one entry for the revoke and the grant, and so a new version of the entries. It needs neither.
+How a hold was closed never changes, so every copy of the request expects the same epoch, and any other revoke between the
+two steps makes it fail. The node that takes the request does both, and the ledger is unchanged.
+
+The existing `closes` could not carry this. The Java client takes it from a refusal and asks again, so it shows only that
+the call is still open, and not that the consent is the newer. The model's `HOLD_FROM_THE_ANSWER` undoes a withdrawal in
+that way. Counting a lift as a revoke fails too.
+
+`HoldCallsTest` has eleven things that can come between the lookup and the request, each alone and in a batch. Such a
+request costs one more read and one more entry. Nothing was timed.
+
+A portal that sends only the epoch still gets 409, by the argument above, so the expected failure stays. If a caller names
+an operator's hold as `after`, it gets 400 while that is open. Once that hold has become a revoke the node cannot tell it
+from a withdrawal's, which is why the manual and `Grant.asOf` take only a hold of that case.

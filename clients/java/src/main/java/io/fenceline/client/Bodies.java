@@ -121,6 +121,9 @@ final class Bodies {
     }
     text(out, "ends", Objects.toString(grant.ends(), ""));
     text(out, "extends", Objects.toString(grant.extended(), ""));
+    if (grant.after() != 0) {
+      out.writeNumberField("after", grant.after());
+    }
     if (item.closes() != 0) {
       out.writeNumberField("closes", item.closes());
     }

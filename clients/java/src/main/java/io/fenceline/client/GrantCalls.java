@@ -113,7 +113,7 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
     NavigableMap<Integer, Item> again = new TreeMap<>();
     for (Granted.Conflict conflict : answer.conflicts()) {
       Item item = items.get(conflict.index());
-      if (conflict.epoch() == item.grant().epoch()) {
+      if (conflict.epoch() == item.grant().epoch() || item.grant().after() != 0) {
         again.computeIfAbsent(conflict.index(), unused -> next(item, conflict.hold(), false));
       }
     }

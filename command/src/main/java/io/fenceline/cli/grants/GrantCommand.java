@@ -45,6 +45,13 @@ public final class GrantCommand extends TargetCommand {
       description = "To move a live grant's end later, or remove it: its present end.")
   @Nullable Instant extended;
 
+  @Option(
+      names = "--after",
+      paramLabel = "HOLD",
+      order = 13,
+      description = "For a consent that was given after a withdrawal, the hold of that withdrawal.")
+  long after;
+
   /**
    * Renews many grants from one file. It is off because an old file would undo an end that was
    * brought forward since. Turn it on for a fresh export. See journal/cutting.md.
@@ -70,7 +77,7 @@ public final class GrantCommand extends TargetCommand {
       throw new IllegalArgumentException(
           (extend ? "--extend" : again ? "--again" : "--dry-run") + " needs --file");
     }
-    Grant grant = new Grant(targetOptions.target(), epoch, ends, extended);
+    Grant grant = new Grant(targetOptions.target(), epoch, ends, extended, after);
     GrantState state = FencelineClient.await(client().grantState(grant));
     print(state, () -> String.valueOf(state.ticket()));
     if (state.hold() != null) {
@@ -87,6 +94,9 @@ public final class GrantCommand extends TargetCommand {
   Exit runFile(Path path) throws IOException {
     if (ends != null || extended != null) {
       throw new IllegalArgumentException("a file gives its ends in the column 'ends'");
+    }
+    if (after != 0) {
+      throw new IllegalArgumentException("--after is for one grant, and not for a file");
     }
     BulkFile rows = check(path, true, TargetKind.GRANTS);
     FencelineClient client = client();

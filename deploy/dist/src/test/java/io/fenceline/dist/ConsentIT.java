@@ -115,6 +115,15 @@ class ConsentIT extends OnLocalCluster {
   }
 
   @Test
+  void aConsentAfterAHeldWithdrawalIsGrantedIfItNamesThatHold() throws Exception {
+    run(0, "", permit("hal"));
+    run(0, "", permit("hal").replace("active", "inactive"));
+    long hold = shell.ok("grants --patient hal --json").json().at("/grants/0/hold/id").asLong();
+    shell.ok("grant --patient hal --app diary --scope patient/Observation.read --after " + hold);
+    assertThat(live("hal")).containsExactly("diary");
+  }
+
+  @Test
   void aFileOfGrantsLeavesAWithdrawnGrantToItsReplacement() throws Exception {
     run(0, "", permit("flo"));
     run(0, "", permit("flo").replace("active", "inactive"));

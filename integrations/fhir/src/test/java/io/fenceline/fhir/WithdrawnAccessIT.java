@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
@@ -546,6 +547,19 @@ class WithdrawnAccessIT extends OnePatient {
     load(consent("a", V1));
     loadPart(consent("a", written(2), INACTIVE));
     assertThatCode(() -> grant(diary)).as("a portal's new consent").doesNotThrowAnyException();
+  }
+
+  @Test
+  void oneThatNamesTheHoldWhichItsLookupShowedIsGrantedAndOutlastsThatWithdrawal() {
+    load(consent("a", V1));
+    String withdrawn = state().ticket();
+    JsonNode withdrawal = consent("a", written(2), INACTIVE);
+    loadPart(withdrawal);
+    GrantState anew = await(client.grantState(Grant.asOf(diary, state())));
+    assertThat(anew.ticket()).isNotNull().isNotEqualTo(withdrawn);
+    loadPart(withdrawal);
+    load(withdrawal);
+    assertThat(state()).isEqualTo(new GrantState(1, anew.ticket()));
   }
 
   @ParameterizedTest

@@ -1539,6 +1539,12 @@ components:
           description: The id of a connector's hold on this grant, which then gives way as its case says.
           type: integer
           minimum: 1
+        after:
+          description: >-
+            The id of the hold of the case `(withdrawn)` that the lookup showed beside `epoch` when the patient consented.
+            That hold becomes a revoke, and the grant is then given anew, unless anything else has revoked it since.
+          type: integer
+          minimum: 1
     Hold:
       type: object
       required: [id, target, case, reason, requester, placed, bar, needs_admin]

@@ -199,6 +199,79 @@ class HoldCallsTest extends OnThreeNodes {
     assertThat(await(client.lookUp(grant.target()))).isEqualTo(new GrantState(1, null));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    // What happens between the lookup and the request, and the epoch of the grant or -1
+    "nothing, 1",
+    "its revoke, 1",
+    "its lift, 0",
+    "a doubt, 1",
+    "a revoke, -1",
+    "its lift;a revoke, -1",
+    "its revoke;a revoke, -1",
+    "a revoke;its revoke, -1",
+    "a withdrawal, -1",
+    "its lift;a withdrawal, -1",
+    "its revoke;a withdrawal, -1"
+  })
+  void aConsentAfterAHeldWithdrawalIsGrantedUnlessALaterOneOvertakesIt(
+      String meanwhile, int epoch) {
+    for (boolean inABatch : List.of(false, true)) {
+      Target target = Targets.grant("noa " + meanwhile + inABatch, "diary", "labs");
+      String first = await(client.grant(new Grant(target, 0)));
+      long hold = await(client.hold(target, Hold.WITHDRAWN, "why")).id();
+      Grant anew = Grant.asOf(target, await(client.lookUp(target)));
+      for (String step : meanwhile.split(";", -1)) {
+        switch (step) {
+          case "its revoke" -> await(client.revokeHeld(hold, ""));
+          case "its lift" -> await(client.lift(hold, ""));
+          case "a revoke" -> client.revoke(target).await();
+          case "a doubt" -> await(client.hold(target, Hold.IN_DOUBT, "why"));
+          case "a withdrawal" -> await(client.hold(target, Hold.WITHDRAWN, "once more"));
+          default -> {}
+        }
+      }
+      for (int copy = 0; copy < 2; copy++) {
+        boolean granted =
+            inABatch
+                ? await(client.grantBatch(List.of(anew), true)).granted() == 1
+                : await(client.grant(anew).handle((ticket, _) -> ticket != null));
+        assertThat(granted).isEqualTo(epoch >= 0);
+        GrantState now = await(client.lookUp(target));
+        if (granted) {
+          assertThat(now).returns(epoch, GrantState::epoch).returns(null, GrantState::hold);
+          assertThat(first.equals(now.ticket())).isEqualTo(epoch == 0);
+        }
+        assertThat(now.ticket() != null).isEqualTo(granted);
+      }
+    }
+  }
+
+  @Test
+  void aLateCopyOfThatConsentUndoesNothingThatCameAfterIt() {
+    Target target = Targets.grant("oli", "diary", "labs");
+    await(client.grant(new Grant(target, 0)));
+    await(client.hold(target, Hold.WITHDRAWN, "why"));
+    Grant anew = Grant.asOf(target, await(client.lookUp(target)));
+    await(client.grant(anew));
+    long second = await(client.hold(target, Hold.WITHDRAWN, "once more")).id();
+    refused(client.grant(anew), Kind.HELD);
+    await(client.revokeHeld(second, ""));
+    refused(client.grant(anew), Kind.EPOCH_MISMATCH);
+  }
+
+  @Test
+  void onlyItsOwnWithdrawalCanBeNamedAsAfter() {
+    Target target = Targets.grant("pia", "diary", "labs");
+    long own = await(client.hold(target, "operator's", "why")).id();
+    long others =
+        await(client.hold(Targets.grant("pia", "coach", "labs"), Hold.WITHDRAWN, "why")).id();
+    refused(client.grant(new Grant(target, 0, null, null, own)), Kind.INVALID);
+    refused(client.grant(new Grant(target, 0, null, null, others)), Kind.FORBIDDEN);
+    refused(client.grant(new Grant(target, 0, null, null, Long.MAX_VALUE)), Kind.INVALID);
+    assertThat(await(client.holdsOf("pia"))).map(Hold::id).containsExactly(own, others);
+  }
+
   @Test
   void aRepeatOfAGrantFromBeforeItsHoldLiftsNothing() {
     Target grant = Targets.grant("hal", "diary", "labs");

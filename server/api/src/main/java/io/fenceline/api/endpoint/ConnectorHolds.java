@@ -75,6 +75,8 @@ record ConnectorHolds(LogClient log, Executor workers) {
   private static boolean meets(GrantItem item, GrantState state) {
     return (item.getCloses() == 0 || item.getCloses() == state.getHold())
         && Hold.OF_CONNECTORS.contains(state.getHoldCase())
+        // A withdrawal that is open by now is later than the one that its lookup showed.
+        && (item.getAfter() == 0 || !state.getHoldCase().equals(Hold.WITHDRAWN))
         && state.getEpoch() == item.getEpoch();
   }
 

@@ -67,11 +67,12 @@ public record GrantEndpoints(LogClient log, Executor workers) {
   private Future<Reply> grant(ApiCall call) {
     UnaryOperator<Request.Builder> once = LogClient.once(call);
     return call.body()
-        .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
-        .compose(item ->
-            submit(call, List.of(item), once)
-                .compose(answer -> onceEnded(call, List.of(item), answer))
-                .map(answer -> issued(item, answer)));
+        .map(body -> List.of(RequestReader.one(body, GRANT_WITH_EPOCH)))
+        .compose(items -> new HeldWithdrawals(log, workers).settle(call, items))
+        .compose(items ->
+            submit(call, items, once)
+                .compose(answer -> onceEnded(call, items, answer))
+                .map(answer -> issued(items.getFirst(), answer)));
   }
 
   private Future<Answer> submit(
@@ -163,7 +164,8 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         + " is open"
         + (repeated ? "; this key keeps that answer, so use a new one once the hold is closed" : "")
         + (Hold.OF_CONNECTORS.contains(hold.caseReference())
-            ? "; if consent has been given since, send the hold's id as 'closes'"
+            ? "; if consent has been given since, send the hold's id as '%s'"
+                .formatted(hold.caseReference().equals(Hold.WITHDRAWN) ? "after" : "closes")
             : "");
   }
 
@@ -173,6 +175,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     return call.body()
         .compose(body ->
             call.offload(workers, () -> RequestReader.batch(body, "grants", GRANT_WITH_EPOCH)))
+        .compose(items -> new HeldWithdrawals(log, workers).settle(call, items))
         .compose(
             items -> submit(call, items, once).compose(answer -> onceEnded(call, items, answer)))
         .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));

@@ -44,7 +44,7 @@ public final class RequestReader {
   private static final List<String> KEYED_FIELDS =
       List.of("key", "patient", "app", "scope", "only");
   private static final List<String> GRANT_FIELDS =
-      List.of("patient", "app", "scope", "epoch", "ends", "extends", "closes");
+      List.of("patient", "app", "scope", "epoch", "ends", "extends", "closes", "after");
 
   /** What an item of a request may be. */
   public enum Shape {
@@ -211,7 +211,8 @@ public final class RequestReader {
         case "only" -> only = text(name);
         case "ends" -> item.setEndsMicros(micros(name));
         case "extends" -> item.setExtendsMicros(micros(name));
-        case "closes" -> item.setCloses(holdId());
+        case "closes" -> item.setCloses(holdId(name));
+        case "after" -> item.setAfter(holdId(name));
         default -> item.setEpoch(epoch());
       }
     }
@@ -277,11 +278,11 @@ public final class RequestReader {
     }
   }
 
-  private long holdId() throws IOException {
+  private long holdId(String name) throws IOException {
     if (parser.nextToken() != VALUE_NUMBER_INT
         || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
         || parser.getLongValue() < 1) {
-      throw invalid("'closes' must be the id of a hold");
+      throw invalid("'" + name + "' must be the id of a hold");
     }
     return parser.getLongValue();
   }

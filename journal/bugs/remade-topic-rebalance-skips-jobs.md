@@ -32,7 +32,6 @@ The old offset stays if the consumer dies or loses its place in the group just a
 answer at the revoke. `norDoesOneWhoseConsumerDiesJustAfterItsCommit` is the expected failure. Closing it would take the
 topic's id in every commit's metadata, which is an application's own to use. That was not tried.
 
-## What the release has
+## Ended by a rule
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+[An offset counts only in the topic that it came from](../offsets-and-topics.md). `norDoesOneWhoseConsumerDiesJustAfterItsCommit`, the expected failure, now passes, and the reset at a revoke is deleted.

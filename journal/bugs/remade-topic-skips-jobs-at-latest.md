@@ -1,4 +1,4 @@
-# Open: a consumer that resets to the latest skips a remade topic's first jobs
+# A consumer that resets to the latest skips a remade topic's first jobs
 
 ## Who found it
 
@@ -27,7 +27,6 @@ it gets that partition back with no offset and another id. That would not serve 
 
 None.
 
-## What the release has
+## Ended by a rule
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+[An offset counts only in the topic that it came from](../offsets-and-topics.md). `latest` is refused, so the expected failure now runs with the default, and `aGroupThatWouldStartAtTheEndIsRefused` has the refusal.

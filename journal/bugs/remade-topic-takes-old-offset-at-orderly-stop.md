@@ -1,4 +1,4 @@
-# Open: a remade topic takes the old one's offset at an orderly stop
+# A remade topic takes the old one's offset at an orderly stop
 
 ## Who found it
 
@@ -28,7 +28,6 @@ failure has the stale commit. Neither of these two ways to it has a test.
 
 None.
 
-## What the release has
+## Ended by a rule
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+[An offset counts only in the topic that it came from](../offsets-and-topics.md). The late commit now carries the old topic's name, whichever way it comes. `OffsetsIT.aTopicThatIsMadeAgainBeforeAnOrderlyStopLosesNoJob` has the way with `topicPartitions`. The way with an executor has no test of its own.

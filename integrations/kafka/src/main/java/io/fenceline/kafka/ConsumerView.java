@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,6 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       try {
         owner.onPartitionsRevoked(partitions);
-        kept.resetStaleOffsets(partitions);
       } finally {
         kept.giveUp(partitions);
       }
@@ -80,6 +80,22 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
           throw new IllegalArgumentException("a commit that names no offsets could pass kept jobs");
         }
         arguments[0] = kept.limit((Map<TopicPartition, OffsetAndMetadata>) arguments[0]);
+        if (arguments.length > 1 && arguments[1] instanceof OffsetCommitCallback owner) {
+          arguments[1] =
+              (OffsetCommitCallback)
+                  (offsets, failure) ->
+                      owner.onComplete(offsets == null ? null : Origins.untagged(offsets), failure);
+        }
+      }
+      case "committed" -> {
+        Object found = forward(consumer, method, arguments);
+        if (found instanceof OffsetAndMetadata one) {
+          // Kafka 3 also answers for a single partition.
+          return kept.origins.shown((TopicPartition) arguments[0], one);
+        }
+        return found == null
+            ? null
+            : kept.origins.shown((Map<TopicPartition, OffsetAndMetadata>) found);
       }
       case "subscribe" -> {
         if (arguments.length > 1 && arguments[1] instanceof ConsumerRebalanceListener owner) {

@@ -263,7 +263,11 @@ class Copier implements AutoCloseable {
               partition,
               (same, old) ->
                   old != null && old.place().equals(place) ? old : new CopyShelf(same, place));
-      OffsetAndMetadata committed = committed(partition);
+      OffsetAndMetadata stored = committed(partition);
+      OffsetAndMetadata committed =
+          stored == null || Origins.isFromElsewhere(stored, place)
+              ? null
+              : Origins.untagged(stored);
       for (Kind kind : Kind.values()) {
         long from = offsets.of(kind).next(kind.unneededBefore(committed));
         if (from != OffsetSet.NONE) {

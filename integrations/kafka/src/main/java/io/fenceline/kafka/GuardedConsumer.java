@@ -91,7 +91,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   }
 
   /**
-   * Subscribes to the topics. A new group starts at the earliest offset unless told otherwise.
+   * Subscribes to the topics. A group with no offset starts at the oldest record.
    *
    * @param config Kafka's consumer settings, with a {@code group.id}
    */
@@ -118,7 +118,8 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       throw new IllegalArgumentException(
           ENABLE_AUTO_COMMIT_CONFIG + " must be off: offsets are committed once jobs have run");
     }
-    settings.putIfAbsent(AUTO_OFFSET_RESET_CONFIG, "earliest");
+    settings.put(
+        AUTO_OFFSET_RESET_CONFIG, Safeguards.resetFor(settings.get(AUTO_OFFSET_RESET_CONFIG)));
     this.guard = guard;
     this.skipped = skipped;
 
@@ -129,7 +130,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
             new Decrypting<>(guard, settings, values, false, Set.of()).complete(settings));
     var plain = around.consumer(settings, opening);
     kept = new KeptJobs<>(guard, plain, settings, opening, record -> false, around);
-    kept.whenGroupStarts((partition, offset) -> commitStart(plain, partition, offset));
     consumer = kept.consumer();
     consumer.subscribe(topics, new Reassignment());
   }
@@ -192,12 +192,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
-  }
-
-  /** Or the next owner would start at a later end, past the jobs that came during a pause. */
-  private void commitStart(Consumer<K, V> plain, TopicPartition partition, long offset) {
-    resumeAt.put(partition, offset);
-    plain.commitAsync(Map.of(partition, new OffsetAndMetadata(offset)), null);
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -26,12 +25,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
-import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,10 +76,7 @@ public final class KeptJobs<K, V> {
   private final Consumer<K, V> consumer;
   private final Places places;
   private final RemadeTopics remade;
-
-  /** Where the group's offset may still be one of an earlier topic. */
-  private final Set<TopicPartition> staleOffsets = new HashSet<>();
-
+  final Origins origins;
   private final Copier copier;
   private final CopyFinder finder;
   private final RemovedJobs<K, V> removed;
@@ -106,8 +99,8 @@ public final class KeptJobs<K, V> {
   /** Whether the owner decides by itself where a group with no offset starts. */
   private final boolean neverResets;
 
-  /** Whether the owner needs each partition's {@linkplain #placesOf name} for its jobs. */
-  private boolean needsPlaces;
+  /** Whether {@link #places} has a client that only a takeover has needed. */
+  private boolean hasTakenOver;
 
   /** The broker takes a member's late commit even for a partition that it has lost. */
   private final Set<TopicPartition> leftUnfinished = new HashSet<>();
@@ -119,7 +112,6 @@ public final class KeptJobs<K, V> {
   private long lanes;
 
   private boolean isFull;
-  private @Nullable ObjLongConsumer<TopicPartition> whenGroupStarts;
 
   /** Those of the last poll that had jobs, or null if the owner needs none. */
   private @Nullable Originals originals;
@@ -158,6 +150,7 @@ public final class KeptJobs<K, V> {
     startsAtEarliest = "earliest".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
     neverResets = "none".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
     places = around.places(settings);
+    origins = new Origins(places::homeOf);
     remade =
         new RemadeTopics(
             settings,
@@ -254,7 +247,6 @@ public final class KeptJobs<K, V> {
    * One that the brokers do not name now is left out, and gives no job until they have.
    */
   public Map<TopicPartition, UUID> placesOf(Collection<TopicPartition> partitions) {
-    needsPlaces = true;
     Map<TopicPartition, UUID> named = new HashMap<>();
     try (places) {
       partitions.forEach(each -> named.put(each, places.of(each)));
@@ -282,11 +274,6 @@ public final class KeptJobs<K, V> {
     }
   }
 
-  /** Tells where a group that has no offset starts, unless that is the earliest. */
-  void whenGroupStarts(ObjLongConsumer<TopicPartition> step) {
-    whenGroupStarts = step;
-  }
-
   boolean areWaiting() {
     return lanes > 0;
   }
@@ -311,6 +298,10 @@ public final class KeptJobs<K, V> {
 
   ConsumerRecords<K, V> poll(Duration timeout) {
     takeovers.beforePoll();
+    if (hasTakenOver) {
+      hasTakenOver = false;
+      places.close();
+    }
     remade.find().forEach(this::startAgain);
     finder.fetches();
     if (around.nanoTime() - nextLookNanos >= 0) {
@@ -351,44 +342,28 @@ public final class KeptJobs<K, V> {
    * Nothing that is known of the earlier topic counts, and nor do the owner's commits from then.
    */
   private void startAgain(TopicPartition partition) {
-    if (!consumer.assignment().contains(partition)) {
-      return;
+    if (consumer.assignment().contains(partition)) {
+      UUID place = remade.placeOf(partition);
+      forgetEarlierTopic(partition);
+      remade.follow(partition, place);
+      var unused = origins.fetchFrom(partition, place);
+      startAtOldest(partition);
     }
+  }
+
+  private void forgetEarlierTopic(TopicPartition partition) {
     removed.forget(partition);
-    consumer.seek(partition, 0);
+    forget(List.of(partition));
+    leftUnfinished.add(partition);
+  }
+
+  private void startAtOldest(TopicPartition partition) {
     LOG.log(
         Level.WARNING,
         "the topic of " + partition + " was made again, so it is read from its start");
-    forget(List.of(partition));
-    remade.follow(partition);
-    leftUnfinished.add(partition);
+    consumer.seek(partition, 0);
     withoutOffset.add(partition);
-    staleOffsets.add(partition);
     backlogOf(partition).startAt(0);
-  }
-
-  /**
-   * The broker stores an offset under its topic's name, so the next owner would take an earlier
-   * topic's for its own. Call it after the last commit of partitions that are leaving.
-   */
-  void resetStaleOffsets(Collection<TopicPartition> partitions) {
-    Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
-    staleOffsets.addAll(partitions.isEmpty() ? Set.of() : remade.findNow());
-    partitions.stream()
-        .filter(staleOffsets::contains)
-        .forEach(partition -> starts.put(partition, new OffsetAndMetadata(0)));
-    if (starts.isEmpty()) {
-      return;
-    }
-    String news = "the topic of " + starts.keySet() + " was made again, ";
-    try {
-      consumer.commitSync(starts, PATIENCE);
-      LOG.log(Level.WARNING, news + "so its next owner reads it from its start");
-    } catch (WakeupException | InterruptException stopping) {
-      throw stopping;
-    } catch (KafkaException failure) {
-      LOG.log(Level.ERROR, news + "and jobs may be skipped until you reset its offset", failure);
-    }
   }
 
   /** Kafka resets a position that retention has passed, and no record need follow to show it. */
@@ -495,32 +470,46 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogOf(partition);
       backlog.finish(offset.offset());
       if (!backlog.isInUse()) {
-        allowed.put(partition, beforeSetAside(partition, offset));
+        allowed.put(partition, toCommit(partition, offset));
       } else if (backlog.hasPosition()) {
         allowed.put(partition, commitOf(partition, backlog));
       }
     });
-    staleOffsets.removeAll(allowed.keySet());
     return allowed;
   }
 
   private OffsetAndMetadata commitOf(TopicPartition partition, Backlog backlog) {
-    return beforeSetAside(partition, backlog.commit(() -> places.orAny(partition)));
+    return toCommit(partition, backlog.commit(() -> places.orAny(partition)));
   }
 
-  private OffsetAndMetadata beforeSetAside(TopicPartition partition, OffsetAndMetadata offset) {
+  private OffsetAndMetadata toCommit(TopicPartition partition, OffsetAndMetadata offset) {
     SetAside aside = asides.get(partition);
-    return aside == null ? offset : aside.before(offset, cluster, () -> places.orAny(partition));
+    return origins.tagged(
+        partition,
+        aside == null ? offset : aside.before(offset, cluster, () -> places.orAny(partition)));
   }
 
-  private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
-    remade.follow(partition);
-    if (needsPlaces) {
-      var unused = places.of(partition);
+  private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata stored) {
+    hasTakenOver = true;
+    // A commit must not have to wait for this.
+    var unused = places.homeOf(partition);
+    UUID place = places.of(partition);
+    if (origins.fetchFrom(partition, place)) {
+      forgetEarlierTopic(partition);
     }
+    remade.follow(partition, place);
     if (hasCopies) {
       copier.takeOver(partition);
     }
+    if (stored != null && origins.isOfEarlierTopic(partition, stored, place)) {
+      finder.hasNoOffset(partition);
+      startAtOldest(partition);
+    } else {
+      resume(partition, stored == null ? null : Origins.untagged(stored));
+    }
+  }
+
+  private void resume(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
     if (committed != null) {
       finder.hasOffset(partition, committed.offset());
     }
@@ -532,9 +521,6 @@ public final class KeptJobs<K, V> {
       } else if (!neverResets) {
         withoutOffset.add(partition);
         startAtFirstCopy(partition);
-        if (whenGroupStarts != null) {
-          whenGroupStarts.accept(partition, consumer.position(partition));
-        }
       }
     } else if (KeptSummary.isIn(committed) || SetAside.isNotedIn(committed)) {
       inherit(partition, committed);
@@ -543,7 +529,7 @@ public final class KeptJobs<K, V> {
     }
   }
 
-  /** A group that has copies is not new, although its offsets may have expired. */
+  /** Only an unguarded topic's group starts at the end. It is not new if it has copies. */
   private void startAtFirstCopy(TopicPartition partition) {
     long first = finder.firstCopy(partition);
     if (first != OffsetSet.NONE && !backlogOf(partition).isSought()) {
@@ -583,7 +569,6 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogs.remove(partition);
       places.forget(partition);
       remade.forget(partition);
-      staleOffsets.remove(partition);
       finder.forget(partition);
       withoutOffset.remove(partition);
       markers.forget(partition);

@@ -27,6 +27,7 @@ class Places implements AutoCloseable {
 
   private final Map<String, Object> settings;
   private final Map<TopicPartition, UUID> known = new HashMap<>();
+  private @Nullable String cluster;
   private long nextTryNanos = System.nanoTime();
 
   /** It is seldom needed, and is made again after {@link #close}. */
@@ -98,6 +99,22 @@ class Places implements AutoCloseable {
       close();
       throw new TimeoutException(
           "the controller did not say whether " + topic + " exists", failure);
+    } catch (InterruptedException interrupted) {
+      throw new InterruptException(interrupted);
+    }
+  }
+
+  /**
+   * Names where the partition's offset is stored. The brokers are asked once.
+   *
+   * @throws TimeoutException if they do not answer
+   */
+  String homeOf(TopicPartition partition) {
+    try {
+      cluster = cluster != null ? cluster : admin().describeCluster().clusterId().get();
+      return cluster + " " + settings.get(GROUP_ID_CONFIG) + " " + partition;
+    } catch (ExecutionException unknown) {
+      throw new TimeoutException("the cluster's id is unknown: " + unknown.getCause(), unknown);
     } catch (InterruptedException interrupted) {
       throw new InterruptException(interrupted);
     }

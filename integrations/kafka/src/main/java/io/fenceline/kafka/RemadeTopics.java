@@ -1,11 +1,14 @@
 package io.fenceline.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -15,7 +18,6 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,7 @@ final class RemadeTopics implements AutoCloseable {
 
   private final Map<String, Object> settings;
   private final LongSupplier metadataVersion;
-  private final Map<TopicPartition, @Nullable Uuid> ids = new HashMap<>();
+  private final Map<TopicPartition, UUID> ids = new HashMap<>();
   private final Set<TopicPartition> remade = new HashSet<>();
   private final Map<String, KafkaFuture<TopicDescription>> questions = new HashMap<>();
 
@@ -49,9 +51,14 @@ final class RemadeTopics implements AutoCloseable {
     this.metadataVersion = metadataVersion;
   }
 
-  void follow(TopicPartition partition) {
-    ids.putIfAbsent(partition, null);
+  void follow(TopicPartition partition, UUID place) {
+    ids.put(partition, place);
     version = 0;
+  }
+
+  /** The place that the brokers last gave for a partition that it follows. */
+  UUID placeOf(TopicPartition partition) {
+    return requireNonNull(ids.get(partition));
   }
 
   void forget(TopicPartition partition) {
@@ -70,16 +77,6 @@ final class RemadeTopics implements AutoCloseable {
       takeAnswers(WAIT_NANOS);
     } else if (idleNanos > IDLE_NANOS) {
       close();
-    }
-    return Set.copyOf(remade);
-  }
-
-  /** The same from a new question, since a rebalance may come before any new metadata. */
-  Set<TopicPartition> findNow() {
-    takeAnswers(0);
-    if (!ids.isEmpty() && metadataVersion.getAsLong() != 0) {
-      ask();
-      takeAnswers(KeptJobs.PATIENCE.toNanos());
     }
     return Set.copyOf(remade);
   }
@@ -122,8 +119,8 @@ final class RemadeTopics implements AutoCloseable {
   private void note(TopicDescription topic) {
     for (var each : ids.entrySet()) {
       if (each.getKey().topic().equals(topic.name())) {
-        Uuid before = each.setValue(topic.topicId());
-        if (before != null && !before.equals(topic.topicId())) {
+        UUID now = Places.nameOf(topic.topicId(), each.getKey(), settings);
+        if (!now.equals(each.setValue(now))) {
           remade.add(each.getKey());
         }
       }

@@ -47,6 +47,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -718,10 +719,13 @@ class GuardedQueueIT {
     assertThat(events).containsAll(values);
   }
 
-  /** The old topic's last commit reaches the new one, and its consumer does nothing more. */
-  @Test
-  @KnownBug(name = "remade-topic-rebalance-skips-jobs", failsWith = "the next owner's jobs")
-  void norDoesOneWhoseConsumerDiesJustAfterItsCommit() throws Exception {
+  /**
+   * The old topic's last commit reaches the new one, and its consumer does nothing more. An owner
+   * in between may commit the group's offset again, as a Spring listener does after an outage.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseConsumerDiesJustAfterItsCommit(boolean isCommittedAgain) throws Exception {
     Ticket ticket = cluster.grant("free", topic);
     producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
     try (var consumer = consumer(guard)) {
@@ -735,6 +739,9 @@ class GuardedQueueIT {
         .until(() ->
             admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get().isEmpty());
     admin.alterConsumerGroupOffsets(topic, last).all().get();
+    if (isCommittedAgain) {
+      commitAgain(Set.of(new TopicPartition(topic, 0)));
+    }
 
     try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, false, () -> events.contains("new7"));
@@ -743,15 +750,24 @@ class GuardedQueueIT {
     assertThat(events).as("the next owner's jobs").containsAll(values);
   }
 
+  private void commitAgain(Set<TopicPartition> partitions) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers", kafka.address(), "group.id", topic, "enable.auto.commit", false);
+    var strings = new StringDeserializer();
+    var bare = new KafkaConsumer<>(settings, strings, strings);
+    try (var owner = new KeptJobs<>(guard, bare, settings, null, any -> false).consumer()) {
+      owner.assign(partitions);
+      owner.commitSync(owner.committed(partitions));
+    }
+  }
+
   @Test
-  @KnownBug(name = "remade-topic-skips-jobs-at-latest", failsWith = "the new topic's jobs")
-  void norDoesOneThatRebalancesWhileItsTopicIsMissingAndResetsToTheLatest() throws Exception {
+  void norDoesOneThatRebalancesWhileItsTopicIsMissing() throws Exception {
     Ticket ticket = cluster.grant("free", topic);
     List<String> values = List.of("new0", "new1");
     Map<String, ?> settings =
         Map.of(
-            "auto.offset.reset",
-            "latest",
             "allow.auto.create.topics",
             false,
             "metadata.max.age.ms",
@@ -833,13 +849,13 @@ class GuardedQueueIT {
         .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
         .all()
         .get();
-    try (var consumer = consumer(guard, Map.of("auto.offset.reset", "latest"))) {
+    try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, false, () -> events.contains("b"));
     }
     assertThat(events).containsExactly("a", "b");
     assertThat(committed()).isZero();
     passOver = true;
-    try (var willing = consumer(guard, Map.of("auto.offset.reset", "latest"))) {
+    try (var willing = consumer(guard)) {
       pollUntil(willing, guard, false, () -> committed() == 3);
     }
     assertThat(events).containsExactly("a", "b", "0 it has no fenceline-tickets header");
@@ -1274,7 +1290,7 @@ class GuardedQueueIT {
             Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(encrypted ? 1 : 2)))
         .all()
         .get();
-    try (var consumer = consumer(guard, Map.of("auto.offset.reset", "latest"))) {
+    try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, false, () -> events.contains("b"));
       cluster.client().lift(hold, "cleared").get();
       pollUntil(consumer, guard, false, () -> events.contains("second"));
@@ -1464,30 +1480,38 @@ class GuardedQueueIT {
     assertThat(committed()).isZero();
   }
 
-  @Test
-  void aGroupThatStartsAtTheEndKeepsItsPlaceBeforeAnyJobHasRun() throws Exception {
-    Ticket ticket = cluster.grant("latest", topic);
-    var latest = Map.of("auto.offset.reset", "latest");
-    GuardedConsumer.BatchHandler<String, String, RuntimeException> noLease =
-        unused -> {
-          throw Refused.leaseExpired("an outage").unchecked();
-        };
-    try (var consumer = consumer(guard, latest)) {
-      Wait.until(
-          "the pause",
-          Duration.ofSeconds(60),
-          () -> {
-            producer.send(job(ticket, "a"));
-            consumer.pollBatch(TICK, noLease);
-            return consumer.isPaused();
-          });
-      // Closing would commit too, which a consumer that is killed or loses the partition does not.
-      await()
-          .untilAsserted(() ->
-              assertThat(
-                      admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get())
-                  .containsKey(new TopicPartition(topic, 0)));
+  @ParameterizedTest
+  @ValueSource(strings = {"latest", " LATEST", "by_duration:PT1H"})
+  void aGroupThatWouldStartAtTheEndIsRefused(String reset) {
+    assertThatThrownBy(() -> consumer(guard, Map.of("auto.offset.reset", reset)))
+        .hasMessageContaining("--to-latest");
+  }
+
+  /**
+   * A mirror's or an operator's offset has no tag, or that of the commit which it was made from.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOffsetThatAToolHasSetIsTrusted(boolean copiesMetadata) throws Exception {
+    Ticket ticket = cluster.grant("free", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("c"));
     }
+    var first = new TopicPartition(topic, 0);
+    var last = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    var unused = remakeWith(ticket, IntStream.range(0, 8).mapToObj(i -> "new" + i).toList());
+    await()
+        .until(() ->
+            admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get().isEmpty());
+    var moved = new OffsetAndMetadata(6, copiesMetadata ? last.get(first).metadata() : "");
+    admin.alterConsumerGroupOffsets(topic, Map.of(first, moved)).all().get();
+
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("new7"));
+    }
+
+    assertThat(events).containsExactly("a", "b", "c", "new6", "new7");
   }
 
   /** With this protocol a seek waits for another thread, so an interrupt makes it fail. */

@@ -193,8 +193,9 @@ class RetentionTest {
       this.seed = seed;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       broker = new SeededBroker(random);
+      broker.resetsToEnd = reset.equals("latest");
       broker.committed = reset.equals("latest") ? new OffsetAndMetadata(0) : null;
-      settings = Map.of("auto.offset.reset", reset, EncryptedRecords.KEY_RING_CONFIG, ring);
+      settings = Map.of(EncryptedRecords.KEY_RING_CONFIG, ring);
       guard =
           (Guard)
               Proxy.newProxyInstance(

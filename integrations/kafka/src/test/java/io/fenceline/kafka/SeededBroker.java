@@ -45,6 +45,9 @@ final class SeededBroker implements Surroundings {
   /** Whether that broker has heard of them after all, and led them while they were empty. */
   boolean staleBrokerLed;
 
+  /** As for a listener of an unguarded topic, whose setting is not refused. */
+  boolean resetsToEnd;
+
   long nowNanos;
   @Nullable OffsetAndMetadata committed;
 
@@ -89,7 +92,7 @@ final class SeededBroker implements Surroundings {
       Log log = logOf(copies.partition());
       while (log.start < log.end
           && copies.offsetOf(log.records.firstEntry().getValue())
-              < kind.unneededBefore(committed)) {
+              < kind.unneededBefore(committed == null ? null : Origins.untagged(committed))) {
         log.removeFirst();
       }
     }
@@ -104,8 +107,7 @@ final class SeededBroker implements Surroundings {
   @Override
   public <K, V> Consumer<K, V> consumer(
       Map<String, Object> settings, KeptJobs.Deserializers<K, V> opening) {
-    return ConsumerView.of(
-        new Client<>(opening, "latest".equals(settings.get("auto.offset.reset"))));
+    return ConsumerView.of(new Client<>(opening, resetsToEnd && !settings.isEmpty()));
   }
 
   @Override
@@ -120,6 +122,11 @@ final class SeededBroker implements Surroundings {
       @Override
       UUID ask(TopicPartition partition) {
         return answer(PLACE);
+      }
+
+      @Override
+      String homeOf(TopicPartition partition) {
+        return "home";
       }
 
       @Override

@@ -115,7 +115,7 @@ class SpareCopiesIT {
 
   /** No job has finished behind them, so no commit names them. No later record wakes the owner. */
   @ParameterizedTest
-  @CsvSource({"0, earliest", "2, earliest", "2, latest"})
+  @CsvSource({"0, earliest", "2, earliest"})
   void aNewOwnerFindsThePartitionsLastJobs(int finished, String reset) throws Exception {
     List<String> first = send("bob", 0, finished);
     List<String> held = send("ann", 0, 5);
@@ -133,7 +133,7 @@ class SpareCopiesIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"earliest, classic", "latest, consumer", "none, classic"})
+  @CsvSource({"earliest, classic", "earliest, consumer", "none, classic"})
   void retentionInTheMiddleOfAReplayLosesNoJob(String reset, String protocol) throws Exception {
     List<String> held = new ArrayList<>();
     for (int i = 0; i < 12; i++) {
@@ -716,7 +716,7 @@ class SpareCopiesIT {
     expireBefore(areRemoved ? -1 : 0);
     lift(hold);
     List<String> later = send("ann", 3, 4);
-    try (var consumer = consumer(Map.of("auto.offset.reset", "latest"))) {
+    try (var consumer = consumer(Map.of())) {
       pollUntil(consumer, () -> ran.containsAll(later));
     }
     assertThat(ran).containsExactly("ann0", "ann1", "ann2", "ann3");

@@ -1,8 +1,10 @@
 package io.fenceline.spring;
 
+import static org.apache.kafka.clients.consumer.ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
 
 import io.fenceline.guard.Guard;
+import io.fenceline.kafka.Safeguards;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,6 +76,10 @@ final class Listeners implements BeanPostProcessor {
       if (chain.stream().noneMatch(ListenerAdvice.class::isInstance)) {
         if (!isUnguarded(container, properties.get())) {
           requireGuardable(container);
+          Object reset = HeldOffsets.settingOf(container, AUTO_OFFSET_RESET_CONFIG);
+          settings
+              .getKafkaConsumerProperties()
+              .setProperty(AUTO_OFFSET_RESET_CONFIG, Safeguards.resetFor(reset));
           Decryption.install(guard.get(), unguarded, container);
         } else if (canKeepJobs(container)) {
           Decryption.offer(guard.get(), unguarded, container);

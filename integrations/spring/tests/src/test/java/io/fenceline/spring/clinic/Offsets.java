@@ -91,6 +91,21 @@ class Offsets {
     }
   }
 
+  /** Kafka tells no listener when such a partition leaves. */
+  @KafkaListener(
+      id = "${topic}-remade",
+      topicPartitions =
+          @org.springframework.kafka.annotation.TopicPartition(
+              topic = "${topic}-remade",
+              partitions = "0"),
+      autoStartup = "false")
+  void runAssigned(ConsumerRecord<String, String> job) {
+    if (job.value().equals("wait")) {
+      Clinic.awaitTest(job.topic());
+    }
+    Clinic.say("ran " + job.topic() + " " + job.value());
+  }
+
   /** It nacks each job once, for as many milliseconds as the job says. */
   @KafkaListener(
       id = "${topic}-sleeps",

@@ -9,6 +9,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.encryption.EncryptedValues;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.guard.Refused;
+import io.fenceline.harness.Wait;
 import io.fenceline.kafka.Decrypting;
 import io.fenceline.kafka.EncryptedRecords;
 import io.fenceline.kafka.GuardedProducer;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -41,6 +43,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
@@ -208,6 +211,20 @@ final class Broker implements AutoCloseable {
     // The broker applies changes in order.
     create(topic + "-altered");
     producer.send(new ProducerRecord<>(topic + "-altered", "")).get();
+  }
+
+  /** Deletes the topic and makes it again, once its group has forgotten its offset. */
+  void remake(String topic) throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    Wait.until("the deletion", Duration.ofMinutes(1), () -> committed(topic, 0) == 0);
+    try {
+      create(topic);
+    } catch (ExecutionException failure) {
+      // A client that asks for a topic has the broker make it.
+      if (!(failure.getCause() instanceof TopicExistsException)) {
+        throw failure;
+      }
+    }
   }
 
   /** As retention does. */

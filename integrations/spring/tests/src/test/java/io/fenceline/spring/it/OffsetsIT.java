@@ -250,6 +250,30 @@ class OffsetsIT extends ClinicWithBroker {
     }
   }
 
+  /** The stop gives up waiting for the job, whose commit then reaches the new topic. */
+  @ParameterizedTest
+  @EnumSource
+  void aTopicThatIsMadeAgainBeforeAnOrderlyStopLosesNoJob(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "remade");
+    Patient patient = site.patient();
+    queue(topic, patient, "old");
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    queue(topic, patient, "wait");
+    app.awaitSaid("at " + topic);
+    broker.remake(topic);
+    IntStream.range(0, 4).forEach(job -> queue(topic, patient, "new" + job));
+    broker.flush();
+    assertThat(app.post("/stop?to=" + topic).statusCode()).isEqualTo(200);
+    site.open(topic);
+    awaitCommitted(boot, topic, 2);
+
+    listen(boot, topic);
+    app.awaitSaid("ran " + topic + " new3");
+    assertThat(app.said("ran " + topic + " new0")).as("runs of the first new job").isOne();
+  }
+
   @ParameterizedTest
   @EnumSource
   void aHeldJobOutlastsItsTopicsRetention(Boot boot) throws Exception {

@@ -62,3 +62,12 @@ before retention ends is lost as any Kafka record is.
 `RetentionTest` runs the real consumer through seeded orders, with stand-ins for the broker, the guard and the copier.
 `SpareCopiesIT.aPlainJobOutlastsRetentionWithoutAKeyRing` and `aJobOutlastsRetentionWithoutTheRightsToCopyIt` are the
 expected failures.
+
+## A missing safeguard is refused
+
+The two warnings are now refusals. A `GuardedConsumer` without a ring fails as it is made, and any consumer leaves a partition
+paused until it has the ring and the rights. Kafka tells a client its rights only on a topic that exists, and `Write` cannot be
+tried on one that does not, so the consumer makes one empty topic for each source. `aConsumerWithoutAKeyRingDoesNotStart` and
+`oneWithoutARightOnTheCopiesTakesNoJobUntilItHasIt` replace the two expected failures, and the test that such a group copies
+nothing. A job that no consumer meets in time is still lost, and `aHeldJobThatNoConsumerHasMetOutlastsRetention` is expected to
+fail. The first takeover of each topic costs two or three more requests, which was not timed.

@@ -35,6 +35,7 @@ class StackHost(Host):
         self._dispatcher = int(port) + routes.DISPATCHER
         self._database = f"{self._recorder}:{int(port) + routes.DATABASE}/postgres?user=component"
         self._broker = f"{self._recorder}:{int(port) + routes.BROKER}"
+        self._ring = self.setting.cluster.resolve() / "stacks.keyring"
         self._files = self.setting.data.resolve() / f"{name}.files"
         shutil.rmtree(self._files, ignore_errors=True)
         self._files.mkdir(parents=True)
@@ -97,6 +98,7 @@ class StackHost(Host):
             "files": self._files,
             "database": f"jdbc:postgresql://{self._database}",
             "broker": self._broker,
+            "keyring": self._ring,
             "dispatcher.host": self._recorder,
             "dispatcher.port": self._dispatcher,
             "reader.port": self._observer.port,
@@ -111,6 +113,7 @@ class StackHost(Host):
             "spring.datasource.url": f"jdbc:postgresql://{self._database}",
             "spring.kafka.bootstrap-servers": self._broker,
             "spring.kafka.consumer.auto-offset-reset": "earliest",
+            "spring.kafka.consumer.properties.fenceline.keyring": self._ring,
             "server.port": self._ports["spring"],
             "partner": f"http://127.0.0.1:{self._observer.port}",
             "archive": self._files / "archive",

@@ -94,6 +94,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
    * Subscribes to the topics. A group with no offset starts at the oldest record.
    *
    * @param config Kafka's consumer settings, with a {@code group.id}
+   * @throws IllegalStateException if it has no key ring
    */
   public GuardedConsumer(
       Guard guard,
@@ -131,6 +132,12 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     var plain = around.consumer(settings, opening);
     kept = new KeptJobs<>(guard, plain, settings, opening, record -> false, around);
     consumer = kept.consumer();
+    try {
+      topics.forEach(kept::requireRing);
+    } catch (IllegalStateException noRing) {
+      consumer.close();
+      throw noRing;
+    }
     consumer.subscribe(topics, new Reassignment());
   }
 

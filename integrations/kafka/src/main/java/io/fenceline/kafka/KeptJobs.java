@@ -77,6 +77,7 @@ public final class KeptJobs<K, V> {
   private final Places places;
   private final RemadeTopics remade;
   final Origins origins;
+  private final CopyCipher cipher;
   private final Copier copier;
   private final CopyFinder finder;
   private final RemovedJobs<K, V> removed;
@@ -162,7 +163,7 @@ public final class KeptJobs<K, V> {
         topic ->
             deserializers != null
                 && !(deserializers.values() instanceof Decrypting<?> own && !own.opensTopic(topic));
-    var cipher = new CopyCipher(guard, settings, opensTopic);
+    cipher = new CopyCipher(guard, settings, opensTopic);
     copier = around.copier(guard, settings, cipher);
     finder = new CopyFinder(settings, places, copier, cipher, hasCopies, around);
     removed = new RemovedJobs<>(consumer, settings, deserializers, finder, around);
@@ -271,6 +272,18 @@ public final class KeptJobs<K, V> {
     Backlog backlog = backlogs.get(partition);
     if (backlog != null && backlog.isInUse()) {
       backlog.noteFinished(offset);
+    }
+  }
+
+  /** Throws an {@link IllegalStateException} if the topic's spare copies would lack their key. */
+  void requireRing(String topic) {
+    try {
+      cipher.requireKeyFor(topic);
+    } catch (IllegalStateException noKey) {
+      throw new IllegalStateException(
+          "retention could remove a held job of %s unless the consumer has a key ring for its spare copy: %s"
+              .formatted(topic, noKey.getMessage()),
+          noKey);
     }
   }
 
@@ -491,6 +504,14 @@ public final class KeptJobs<K, V> {
 
   private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata stored) {
     hasTakenOver = true;
+    if (cipher.isGuarded(partition.topic())) {
+      try {
+        requireRing(partition.topic());
+      } catch (IllegalStateException noKey) {
+        throw new Safeguards.Missing(String.valueOf(noKey.getMessage()));
+      }
+      places.requireRights(partition.topic());
+    }
     // A commit must not have to wait for this.
     var unused = places.homeOf(partition);
     UUID place = places.of(partition);

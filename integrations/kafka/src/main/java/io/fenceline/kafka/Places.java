@@ -5,7 +5,9 @@ import static org.apache.kafka.clients.consumer.ConsumerConfig.GROUP_ID_CONFIG;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -27,6 +29,7 @@ class Places implements AutoCloseable {
 
   private final Map<String, Object> settings;
   private final Map<TopicPartition, UUID> known = new HashMap<>();
+  private final Set<String> hasRights = new HashSet<>();
   private @Nullable String cluster;
   private long nextTryNanos = System.nanoTime();
 
@@ -115,6 +118,18 @@ class Places implements AutoCloseable {
       return cluster + " " + settings.get(GROUP_ID_CONFIG) + " " + partition;
     } catch (ExecutionException unknown) {
       throw new TimeoutException("the cluster's id is unknown: " + unknown.getCause(), unknown);
+    } catch (InterruptedException interrupted) {
+      throw new InterruptException(interrupted);
+    }
+  }
+
+  /** As {@link Safeguards#requireRights}, once for each topic. */
+  void requireRights(String topic) {
+    try {
+      if (!hasRights.contains(topic)) {
+        Safeguards.requireRights(admin(), topic);
+        hasRights.add(topic);
+      }
     } catch (InterruptedException interrupted) {
       throw new InterruptException(interrupted);
     }

@@ -60,9 +60,13 @@ final class Takeovers {
     } catch (ApiException unanswered) {
       nextTryNanos = around.nanoTime() + KeptJobs.PATIENCE.toNanos();
       LOG.log(
-          System.Logger.Level.WARNING,
-          "paused at %s, until the brokers tell which jobs were kept: %s"
-              .formatted(waiting, unanswered));
+          unanswered instanceof Safeguards.Missing
+              ? System.Logger.Level.ERROR
+              : System.Logger.Level.WARNING,
+          unanswered instanceof Safeguards.Missing
+              ? "taking no job from %s: %s".formatted(waiting, unanswered.getMessage())
+              : "paused at %s, until the brokers tell which jobs were kept: %s"
+                  .formatted(waiting, unanswered));
     }
   }
 

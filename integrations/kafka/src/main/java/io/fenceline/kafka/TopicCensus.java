@@ -104,7 +104,7 @@ public final class TopicCensus {
           hidden);
     }
     return reader.listTopics().keySet().stream()
-        .filter(name -> name.startsWith(prefix))
+        .filter(name -> name.startsWith(prefix) && !name.equals(Safeguards.probeFor(topic)))
         .map(name -> new TopicPartition(name, 0))
         .toList();
   }

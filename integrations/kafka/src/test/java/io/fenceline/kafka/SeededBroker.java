@@ -130,6 +130,9 @@ final class SeededBroker implements Surroundings {
       }
 
       @Override
+      void requireRights(String topic) {}
+
+      @Override
       boolean controllerHas(String topic) {
         return answer(true);
       }

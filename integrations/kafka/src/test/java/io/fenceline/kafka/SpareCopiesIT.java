@@ -68,6 +68,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kept jobs run in their order, whenever the broker removes them. */
@@ -612,54 +613,47 @@ class SpareCopiesIT {
   }
 
   @Test
-  @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
-  void aPlainJobOutlastsRetentionWithoutAKeyRing(@TempDir Path directory) throws Exception {
+  void aConsumerWithoutAKeyRingDoesNotStart(@TempDir Path directory) {
     var noRing = Map.of(EncryptedRecords.KEY_RING_CONFIG, directory.resolve("none").toString());
-    sendPlain("ann", "ann", "bob");
-    long hold = hold("ann");
-    try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> ran.contains("bob2"));
-    }
-    expireBefore(1);
-    lift(hold);
-    try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> ran.contains("ann1"));
-    }
-    assertThat(ran).as("the jobs after the lift").contains("ann0");
+    assertThatThrownBy(() -> consumer(noRing)).hasMessageContainingAll("key ring", "none");
   }
 
-  /** Its owners share only the brokers, which would then hold both the copy and its key. */
-  @Test
-  void aGroupWithoutAKeyRingCopiesNoPlainJob(@TempDir Path directory) throws Exception {
-    var noRing = Map.of(EncryptedRecords.KEY_RING_CONFIG, directory.resolve("none").toString());
-    sendPlain("ann", "bob");
-    long hold = hold("ann");
-    try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> ran.contains("bob1"));
-      pollFor(consumer, Duration.ofSeconds(5));
-    }
-    assertThat(allCopies()).as("the copies").isEmpty();
-    lift(hold);
-    try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> ran.contains("ann0"));
+  @ParameterizedTest
+  @EnumSource(names = {"ALL", "CREATE", "DELETE", "READ", "WRITE"})
+  void oneWithoutARightOnTheCopiesTakesNoJobUntilItHasIt(AclOperation right) throws Exception {
+    List<String> free = send("bob", 0, 1);
+    var copies =
+        new ResourcePattern(ResourceType.TOPIC, SpareCopies.prefixFor(topic), PatternType.PREFIXED);
+    var all = new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW);
+    var denial =
+        new AclBinding(
+            copies, new AccessControlEntry("User:*", "*", right, AclPermissionType.DENY));
+    admin.createAcls(List.of(new AclBinding(copies, all), denial)).all().get();
+    Wait.until(
+        "the rule", MINUTE, () -> !admin.describeAcls(denial.toFilter()).values().get().isEmpty());
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, this::isAssigned);
+      pollFor(consumer, Duration.ofSeconds(2));
+      assertThat(ran).isEmpty();
+
+      admin.deleteAcls(List.of(denial.toFilter())).all().get();
+      pollUntil(consumer, () -> ran.containsAll(free));
     }
   }
 
+  private boolean isAssigned() throws Exception {
+    return admin.listGroups().all().get().stream().anyMatch(each -> each.groupId().equals(topic))
+        && admin.describeConsumerGroups(List.of(topic)).all().get().get(topic).members().stream()
+            .anyMatch(each -> !each.assignment().topicPartitions().isEmpty());
+  }
+
   @Test
   @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
-  void aJobOutlastsRetentionWithoutTheRightsToCopyIt() throws Exception {
+  void aHeldJobThatNoConsumerHasMetOutlastsRetention() throws Exception {
     var unused = send("ann", 0, 1);
     long removed = Topics.raw(kafka, topic).size();
     unused = send("ann", 1, 2);
-    List<String> free = send("bob", 0, 1);
     long hold = hold("ann");
-    var probe = new NewTopic(SpareCopies.prefixFor(topic) + "probe", 1, (short) 1);
-    admin.createTopics(List.of(probe)).all().get();
-    Wait.until("the topic that shows the rule", MINUTE, () -> !topicsOfCopies().isEmpty());
-    try (AutoCloseable hidden = hideCopies();
-        var consumer = consumer(Map.of())) {
-      pollUntil(consumer, () -> ran.containsAll(free));
-    }
     expireBefore(removed);
     lift(hold);
     try (var consumer = consumer(Map.of())) {

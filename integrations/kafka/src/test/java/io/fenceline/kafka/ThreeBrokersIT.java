@@ -396,6 +396,7 @@ class ThreeBrokersIT {
   private List<String> topicsOfCopies() throws Exception {
     return admin.listTopics().names().get().stream()
         .filter(name -> name.startsWith(SpareCopies.prefixFor(topic)))
+        .filter(name -> !name.equals(Safeguards.probeFor(topic)))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.sink.GuardedFile;
+import io.fenceline.kafka.EncryptedRecords;
 import io.fenceline.kafka.GuardedConsumer;
 import io.fenceline.kafka.GuardedProducer;
 import java.io.IOException;
@@ -29,11 +30,13 @@ final class KafkaRoutes {
 
   private final Guard guard;
   private final String broker;
+  private final String keyRing;
   private final Map<String, Object> config;
 
-  KafkaRoutes(Guard guard, String broker) {
+  KafkaRoutes(Guard guard, String broker, String keyRing) {
     this.guard = guard;
     this.broker = broker;
+    this.keyRing = keyRing;
     // The recorder reads the broker's segments to see when each record lands.
     config = Map.of("bootstrap.servers", broker, GuardedProducer.PLAIN_TOPICS_CONFIG, "imports");
   }
@@ -57,7 +60,15 @@ final class KafkaRoutes {
       throws IOException, InterruptedException {
     var text = new StringDeserializer();
     Map<String, Object> member =
-        Map.of("bootstrap.servers", broker, "group.id", route, "group.instance.id", "only");
+        Map.of(
+            "bootstrap.servers",
+            broker,
+            "group.id",
+            route,
+            "group.instance.id",
+            "only",
+            EncryptedRecords.KEY_RING_CONFIG,
+            keyRing);
     try (GuardedFile file = GuardedFile.append(path);
         var consumer =
             new GuardedConsumer<>(

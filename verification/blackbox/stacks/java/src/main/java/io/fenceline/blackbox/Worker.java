@@ -39,7 +39,7 @@ public final class Worker {
     var database = new DatabaseRoutes(guard, setting("database"));
     start(database.all(files));
     var _ = database.serveDownloads(port("download"));
-    var kafka = new KafkaRoutes(guard, setting("broker"));
+    var kafka = new KafkaRoutes(guard, setting("broker"), setting("keyring"));
     start(kafka.all());
     String route = name + "/consumer";
     kafka.consume(route, files.resolve("consumer"), new Dispatcher(recorder, route));

@@ -60,3 +60,13 @@ consumer would then need KRaft and a right on the cluster, and would wait for it
 The controller also tells nothing to a consumer that lacks the right `Create`, which the manual asks for. Treating that as a
 missing `Read` is a small change. It would stop each lagging consumer that may only read, although its group never made a copy,
 so it was not made. That case has no test.
+
+## The rest is closed
+
+A consumer now appends a marker to each topic of copies that exists, with `acks=all`, and must have read up to it. A deposed
+leader cannot confirm one. It does so where it asked the controller before: at each read in a hole, and every 10 s among harmless
+holes. The marker claims the offset -64, which is in no block of real jobs, so earlier releases pass it over and delete it. With
+-1 it would have stood for job 63. `norDoesOneThatOnceLedTheCopiesTopic` now passes, with its stand-in for the brokers.
+`CutOffBrokerIT.aDeposedLeaderOfCopiesConfirmsNoMarker` shows that a real one gives its old end, and confirms no marker. Each marker makes a producer, which was not timed.
+
+A consumer without `Create` now takes no job, and a census under ZooKeeper is refused.

@@ -30,7 +30,7 @@ final class CopyFinder implements AutoCloseable {
   /** How long an index serves for holes that retention has not made. */
   private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** How long the controller's word that a topic is missing serves for such holes. */
+  /** How long the proof that a broker has hidden no copy serves for such holes. */
   private static final long CONFIRMED_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Some copies from a hole, or none if it has no more, and where the topic goes on behind it. */
@@ -263,7 +263,7 @@ final class CopyFinder implements AutoCloseable {
       if (!trail.index.catchUp(reader(), STEP)) {
         return false;
       }
-      confirmMissing(trail, trail.index.missing());
+      confirm(partition, trail, trail.index);
     } catch (AuthorizationException forbidden) {
       if (needsRights && cipher.isGuarded(partition.topic())) {
         throw new KafkaException(
@@ -277,15 +277,27 @@ final class CopyFinder implements AutoCloseable {
   }
 
   /** A broker that is cut off from its controller answers from old metadata. */
-  private void confirmMissing(Trail trail, List<String> topics) {
+  private void confirm(TopicPartition partition, Trail trail, CopyShelf shelf) {
     if (around.nanoTime() - trail.confirmedUntilNanos < 0) {
       return;
     }
-    for (String topic : topics) {
+    for (String topic : shelf.missing()) {
       if (places.controllerHas(topic)) {
         // The next reader may ask another broker.
         close();
         throw new TimeoutException("the broker that was asked does not know of " + topic + " yet");
+      }
+    }
+    for (CopyIndex index : shelf.indexes()) {
+      if (index.exists) {
+        long end = around.markEnd(settings, index.copies);
+        // The copier deletes the marker.
+        copier.follow(partition);
+        if (!index.hasReadUpTo(end) && !(index.catchUp(reader(), STEP) && index.hasReadUpTo(end))) {
+          close();
+          throw new TimeoutException(
+              "the broker that was asked lacks the end of " + index.copies.partition());
+        }
       }
     }
     trail.confirmedUntilNanos = around.nanoTime() + CONFIRMED_NANOS;

@@ -69,6 +69,10 @@ final class CopyIndex {
     block.bytes += sizeOf(copy);
   }
 
+  boolean hasReadUpTo(long offset) {
+    return end >= offset;
+  }
+
   /** False if the copy may have been deleted. */
   boolean surelyHas(long job) {
     Block block = blocks.get(job / Long.SIZE);

@@ -41,9 +41,8 @@ final class CurrentBrokers {
 
   /**
    * Returns settings for new clients that will know of every topic and leader as of this call.
-   * Under ZooKeeper it cannot tell, and returns them as they are.
    *
-   * @throws KafkaException if that is not certain within a minute
+   * @throws KafkaException if that is not certain within a minute, or never is, as under ZooKeeper
    */
   static Map<String, Object> only(Map<String, Object> settings) throws InterruptedException {
     return only(settings, millis -> Admins.beside(settings, millis));
@@ -62,8 +61,9 @@ final class CurrentBrokers {
       } catch (ExecutionException failure) {
         Throwable why = failure.getCause();
         if (why instanceof UnsupportedVersionException) {
-          // Under ZooKeeper there is no such log to ask about.
-          return settings;
+          throw new KafkaException(
+              "under ZooKeeper a broker with old metadata could hide records from a census; keep the old key until the cluster runs on KRaft",
+              failure);
         } else if (why instanceof AuthorizationException) {
           throw new KafkaException(
               "a census asks the cluster's controller, so it needs the right Describe on that cluster",

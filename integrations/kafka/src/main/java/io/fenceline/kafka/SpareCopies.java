@@ -162,6 +162,18 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
     return copy;
   }
 
+  /**
+   * A record that is a copy of nothing. Its offset is before every job's, so any release passes it
+   * over and deletes it. Its time is ahead, since the topic refuses one that is a second old.
+   */
+  ProducerRecord<byte[], byte[]> marker() {
+    long time = System.currentTimeMillis() + Duration.ofMinutes(10).toMillis();
+    var marker = new ProducerRecord<byte[], byte[]>(partition.topic(), 0, time, null, null);
+    var origin = ByteBuffer.allocate(2 * Long.BYTES).putLong(time).putLong(-Long.SIZE);
+    marker.headers().add(TIME, origin.array());
+    return marker;
+  }
+
   /** The offset of the job that this is a copy of. Format 1 has it as the copy's timestamp. */
   long offsetOf(ConsumerRecord<?, ?> copy) {
     var origin = ByteBuffer.wrap(copy.headers().lastHeader(TIME).value());

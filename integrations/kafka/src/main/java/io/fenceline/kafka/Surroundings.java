@@ -26,6 +26,10 @@ interface Surroundings {
     return new Copier(guard, settings, cipher);
   }
 
+  default long markEnd(Map<String, Object> settings, SpareCopies copies) {
+    return EndMarker.append(settings, copies);
+  }
+
   default long nanoTime() {
     return System.nanoTime();
   }

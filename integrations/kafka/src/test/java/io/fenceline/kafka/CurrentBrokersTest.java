@@ -1,6 +1,6 @@
 package io.fenceline.kafka;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -18,17 +18,20 @@ class CurrentBrokersTest {
 
   /** Kafka 4 has no ZooKeeper, so a stand-in gives the answer that a broker of 3.6 gives. */
   @Test
-  void aCensusGoesOnUnderZooKeeper() throws Exception {
+  void aCensusIsRefusedUnderZooKeeper() throws Exception {
     Admin admin = failingWith(new UnsupportedVersionException("no DESCRIBE_QUORUM"));
-    assertThat(CurrentBrokers.only(SETTINGS, millis -> admin)).isEqualTo(SETTINGS);
+    assertThatThrownBy(() -> CurrentBrokers.only(SETTINGS, millis -> admin))
+        .hasMessageContaining("KRaft");
   }
 
   @Test
   void aCensusWaitsForBrokersThatTakeFiveSecondsToAnswerANewClient() throws Exception {
     Admin late = failingWith(new TimeoutException("no answer yet"));
     Admin answering = failingWith(new UnsupportedVersionException("no DESCRIBE_QUORUM"));
-    assertThat(CurrentBrokers.only(SETTINGS, millis -> millis < 5_000 ? late : answering))
-        .isEqualTo(SETTINGS);
+    assertThatThrownBy(
+            () -> CurrentBrokers.only(SETTINGS, millis -> millis < 5_000 ? late : answering))
+        .as("what only an answer can have told it")
+        .hasMessageContaining("KRaft");
   }
 
   private static Admin failingWith(Exception failure) throws ReflectiveOperationException {

@@ -18,11 +18,12 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Clients can reach a topic's former leader, while its controller cannot. */
+/** Clients can reach a broker, while its controller cannot. */
 class CutOffBrokerIT {
   private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final TopicPartition JOBS = new TopicPartition("jobs", 0);
@@ -59,6 +60,40 @@ class CutOffBrokerIT {
       for (int census = 0; census < 3; census++) {
         assertThat(TopicCensus.of(guard, cutOff, JOBS.topic()).text()).endsWith(" 1\nend\n");
       }
+    }
+  }
+
+  /** It still takes itself for the leader, and gives readers its old end. */
+  @Test
+  void aDeposedLeaderOfCopiesConfirmsNoMarker(@TempDir Path directory) throws Exception {
+    int port = FreePorts.one();
+    try (var link = new FaultProxy(port);
+        var kafka = TestKafka.withSecondBrokerBehind(link, port, directory.resolve("kafka"))) {
+      String[] addresses = kafka.address().split(",", -1);
+      Map<String, Object> sound = Map.of("bootstrap.servers", addresses[0]);
+      Map<String, Object> cutOff = Map.of("bootstrap.servers", addresses[1]);
+      Wait.until("two brokers", MINUTE, () -> brokers(sound) == 2);
+      SpareCopies copies = SpareCopies.allOf(JOBS, UUID.randomUUID()).get(0);
+      create(sound, new NewTopic(copies.partition().topic(), Map.of(0, List.of(2, 1))));
+      Wait.until("the first marker", MINUTE, () -> markEnd(cutOff, copies) >= 0);
+      link.hold();
+      Wait.until("one broker", MINUTE, () -> brokers(sound) == 1);
+      Wait.until("the new leader", MINUTE, () -> markEnd(sound, copies) >= 0);
+      long newest = EndMarker.append(sound, copies);
+
+      try (var misled = SpareCopies.reader(cutOff)) {
+        assertThat(SpareCopies.endOf(misled, copies.partition())).isLessThan(newest);
+      }
+      long marked = markEnd(cutOff, copies);
+      assertThat(marked < 0 || marked > newest).as("none, or one at the new leader").isTrue();
+    }
+  }
+
+  private static long markEnd(Map<String, Object> config, SpareCopies copies) {
+    try {
+      return EndMarker.append(config, copies);
+    } catch (TimeoutException unconfirmed) {
+      return -1;
     }
   }
 

@@ -102,7 +102,6 @@ class RetentionTest {
   }
 
   @Test
-  @KnownBug(name = "cut-off-broker-hides-spare-copies", failsWith = " lost Sent[key=0")
   void norDoesOneThatOnceLedTheCopiesTopic() throws Exception {
     runBesideStaleBroker(false, true);
   }

@@ -161,6 +161,13 @@ final class SeededBroker implements Surroundings {
   }
 
   @Override
+  public long markEnd(Map<String, Object> settings, SpareCopies copies) {
+    Log log = logOf(copies.partition());
+    log.append(new byte[0], new byte[0], copies.marker().headers());
+    return answer(log.end - 1);
+  }
+
+  @Override
   public long nanoTime() {
     return nowNanos;
   }

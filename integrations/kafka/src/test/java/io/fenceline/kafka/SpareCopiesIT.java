@@ -765,7 +765,11 @@ class SpareCopiesIT {
   }
 
   private List<ConsumerRecord<String, String>> allCopies() throws Exception {
-    return topicsOfCopies().stream().flatMap(name -> Topics.raw(kafka, name).stream()).toList();
+    SpareCopies any = SpareCopies.allOf(new TopicPartition(topic, 0), new UUID(0, 0)).get(0);
+    return topicsOfCopies().stream()
+        .flatMap(name -> Topics.raw(kafka, name).stream())
+        .filter(copy -> any.offsetOf(copy) >= 0)
+        .toList();
   }
 
   private void compact() throws Exception {

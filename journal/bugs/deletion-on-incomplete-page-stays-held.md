@@ -1,4 +1,4 @@
-# A deleted Consent's grant stayed held after a whole export
+# Partly open: a deleted Consent's grant stayed held after a whole export
 
 ## Who found it
 A model tester.
@@ -31,3 +31,8 @@ input could tell them apart, such as the time of an export. Nothing was built.
 Under [one rule for the age of exports](../newer-exports.md), that input is the Bundles' own time or `--exported`. The two expected
 failures demanded a revoke on an export that could not be told from an older one. They now give the export's time, and
 pass. Without a time the grant stays held, and the command names the remedy.
+
+A model tester then found what is left. If the deleted Consent was the patient's only one, the export has nothing of that
+patient, so no run looks at her record and the grant stays held. A fix must list the open holds, and know that the export
+covers every patient, which `--whole` does not say. `SecondWithdrawalIT.aWholeExportRevokesAlthoughItHasNothingOfThePatient`
+is the expected failure.

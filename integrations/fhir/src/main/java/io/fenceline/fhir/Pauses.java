@@ -120,7 +120,10 @@ final class Pauses {
         all.put(known.get(), Optional.empty());
       }
     } else if (by.isPresent() && source == Standing.Source.PERHAPS_A_PART && held.isLive(grant)) {
-      ask(Kind.WITHDRAWN, grant, by.get(), plan.change.withdrawal(by.get(), grant).decided());
+      Instant decided = plan.change.withdrawal(by.get(), grant).decided();
+      // Of a deletion that states no time, it is known only that it came before this load.
+      Instant latest = decided.equals(Instant.EPOCH) ? plan.change.now() : decided;
+      ask(Kind.WITHDRAWN, grant, by.get(), latest);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.GrantState;
+import io.fenceline.harness.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -157,10 +158,7 @@ class SecondWithdrawalIT extends OnePatient {
   void aPlainFileThatHadTheSecondWithdrawalCountsAsIncomplete(boolean deleted) {
     load(permit(1));
     GrantState before = state();
-    ObjectNode deletion = History.bundle(List.of());
-    ObjectNode request = deletion.withArrayProperty("entry").addObject().putObject("request");
-    request.put("method", "DELETE").put("url", "Consent/c2" + patient + "/_history/2");
-    loadPart(deleted ? deletion : withdrawal(2));
+    loadPart(deleted ? deletion(2) : withdrawal(2));
     load(withdrawal(1), permit(2));
     assertThat(usable()).isEmpty();
     loadPart(permit(3));
@@ -200,6 +198,46 @@ class SecondWithdrawalIT extends OnePatient {
     assertThat(usable()).contains(diary);
     load(unstamped(withdrawal(2)));
     assertThat(state()).isEqualTo(new GrantState(2, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "3,true", "1,false", "3,false"})
+  void aDeletionThatStatesNoTimeIsReplacedByAnyConsentFromBeforeItsLoad(int day, boolean stamped) {
+    load(stamped ? permit(2) : unstamped(permit(2)));
+    GrantState before = state();
+    loadPart(deletion(2));
+    assertThat(usable()).isEmpty();
+    load(consent("next", dated(day)));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void aConsentFromAfterThatLoadGetsANewTicket() {
+    load(permit(2));
+    String deleted = state().ticket();
+    loadPart(deletion(2));
+    load(consent("next", now(), written(1)));
+    assertThat(state().ticket()).isNotNull().isNotEqualTo(deleted);
+  }
+
+  @Test
+  @KnownBug(name = "deletion-on-incomplete-page-stays-held", failsWith = "her only grant")
+  void aWholeExportRevokesAlthoughItHasNothingOfThePatient() {
+    load(permit(1));
+    ObjectNode page = deletion(1);
+    page.putArray("link").addObject().put("relation", "next").put("url", "?page=2");
+    loadPart(page);
+    ObjectNode others = consent("other");
+    others.putObject("patient").put("reference", "Patient/not-" + patient);
+    Load.exportedAt(client, Instant.now(), others);
+    assertThat(state()).as("her only grant").isEqualTo(new GrantState(1, null));
+  }
+
+  private ObjectNode deletion(int day) {
+    ObjectNode bundle = History.bundle(List.of());
+    ObjectNode request = bundle.withArrayProperty("entry").addObject().putObject("request");
+    request.put("method", "DELETE").put("url", "Consent/c" + day + patient + "/_history/2");
+    return bundle;
   }
 
   private static JsonNode unstamped(JsonNode consent) {

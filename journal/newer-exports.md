@@ -51,6 +51,10 @@ marks now.
 `ConsentIT` found another. A denial from a plain file kept a whole export's newer denial from revoking. A denial that is
 dated after the grant was made ends its ticket whatever follows, so it now needs no proof.
 
+With the marks switched off, the generated histories lose tickets. With them, seeds 1 to 5 lose none. Seeds 3 and 5 still
+fail the last check, that an ended grant was revoked exactly once: a few were revoked twice. My guess, which I have not
+traced, is an older export that gives the grant again by a Consent whose deletion no load had shown.
+
 ## What it costs
 
 - If an unstamped Consent has vanished from the server, only a time can settle its hold. If the grant was not held yet, or

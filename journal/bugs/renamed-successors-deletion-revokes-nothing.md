@@ -30,15 +30,28 @@ These tests of `KeycloakGrantsIT` failed without the fix:
 
 `aNamesakeOfAnotherPatientTakesOverNoLostGrant` checks that nobody else takes them.
 
-## What is left
-Both points are from the code, and were not run. A user who was renamed before this fix is not recognised, though a
+## What was left
+Both points were from the code, and were not run. A user who was renamed before this fix is not recognised, though a
 withdrawal still revokes the grant. Removing all of a directory's imported users leaves a returned user's lost grant held,
 unless their username or patient has been written since they came back.
 
 ## Cost
 A write of a username or a patient's id takes one more indexed query, which was not timed.
 
-## What the release has
+## Removing a directory's users
 
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+### Cause
+The bulk removal finds lost grants by their users' ids. A user whom Keycloak has only imported anew has had nothing
+written since, so their lost grants were still kept under their name.
+
+### Fix
+The removal first passes those grants to each imported user who has that name and the same patient. It reads the
+directory's usernames once, and asks the directory only about the users whose names match.
+
+### Test
+`removingImportedUsersEndsTheLostGrantOfOneWhoCameBack` failed without the fix, both when the users were removed and when
+their directory was. Its third case checks that a namesake of another patient ends nothing.
+
+### What stays
+Nothing ties a user who was renamed under an earlier release to their old name. Their lost grant stays held, so no data
+flows, and a withdrawal still revokes it.

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
@@ -46,6 +47,19 @@ final class BulkWithdrawals {
       grant.withdrawn = true;
       entities.persist(grant);
     }
+  }
+
+  /** Gives a directory's users who have come back their lost grants, to be found by their ids. */
+  void passLostToUsersOf(RealmModel realm, String directory) {
+    LostGrants lost = new LostGrants(entities);
+    // Asking for a user may delete them, so all are asked for before any row is locked.
+    List<UserModel> users =
+        lost.namesakesIn(realm, directory).stream()
+            .map(id -> present(realm, id))
+            .filter(Objects::nonNull)
+            .toList();
+    Grants grants = TicketMapper.grants(session);
+    users.forEach(user -> lost.passTo(user, grants.predecessorsRows(realm, user)));
   }
 
   /** Withdraws the rows {@code g} that meet the condition, unless they are revoked already. */

@@ -175,6 +175,7 @@ final class ConsentProvider extends JpaUserProvider {
   @Override
   public void removeImportedUsers(RealmModel realm, String storageProviderId) {
     grants.bulk.withdrawUnusedWhere(realm, "c.user.federationLink = :key", storageProviderId);
+    grants.bulk.passLostToUsersOf(realm, storageProviderId);
     grants.bulk.withdrawWhere(
         "g.userId IN (SELECT u.id FROM UserEntity u WHERE u.federationLink = :key)",
         storageProviderId);

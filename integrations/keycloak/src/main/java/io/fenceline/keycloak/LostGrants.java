@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import jakarta.persistence.EntityManager;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -71,6 +72,30 @@ record LostGrants(EntityManager entities) {
         .filter(row -> patients.test((String) row[1]))
         .map(row -> (String) row[0])
         .toList();
+  }
+
+  /** The ids of a directory's imported users under whose names rows are kept. */
+  List<String> namesakesIn(RealmModel realm, String directory) {
+    Set<String> keys =
+        Set.copyOf(
+            entities
+                .createQuery(
+                    "SELECT DISTINCT g.userId FROM LostEntity g WHERE g.realmId = :realm",
+                    String.class)
+                .setParameter("realm", realm.getId())
+                .getResultList());
+    try (Stream<Object[]> users =
+        entities
+            .createQuery(
+                "SELECT u.id, u.username FROM UserEntity u WHERE u.federationLink = :key",
+                Object[].class)
+            .setParameter("key", directory)
+            .getResultStream()) {
+      return users
+          .filter(user -> keys.contains(standIn(realm, (String) user[1])))
+          .map(user -> (String) user[0])
+          .toList();
+    }
   }
 
   void passTo(UserModel successor, List<String> rowIds) {

@@ -980,6 +980,36 @@ class KeycloakGrantsIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"users, true", "directory, true", "users, false"})
+  void removingImportedUsersEndsTheLostGrantOfOneWhoCameBack(String what, boolean samePatient)
+      throws Exception {
+    String name = "ldap-" + patient;
+    Target labs = Targets.grant(name, APP, LABS);
+    try (LdapDirectory ldap = new LdapDirectory(keycloak)) {
+      ldap.add(name);
+      try {
+        Login login = new Login(keycloak, name, APP, LABS);
+        configure(ldap, "customUserSearchFilter", "(cn=mistyped)");
+        keycloak.child.await("a hold", () -> await(client.lookUp(labs)).hold() != null);
+        assertThat(login.refresh().statusCode()).isEqualTo(400);
+        keycloak.child.await("an empty outbox", () -> !isRevokeOwed(name));
+        ldap.link(name, samePatient ? name : patient);
+        configure(ldap, "customUserSearchFilter", "(cn=A)");
+        assertThat(keycloak.admin("GET", "/users?exact=true&username=" + name, "")).hasSize(1);
+        if (what.equals("users")) {
+          keycloak.admin("POST", "/user-storage/directory/remove-imported-users", "");
+          keycloak.child.await("an empty outbox", () -> !isRevokeOwed(name));
+          assertThat(await(client.lookUp(labs)).epoch()).isEqualTo(samePatient ? 1 : 0);
+        }
+      } finally {
+        keycloak.admin("DELETE", ldap.provider, "");
+      }
+    }
+    keycloak.child.await("an empty outbox", () -> !isRevokeOwed(name));
+    assertThat(await(client.lookUp(labs)).epoch()).isEqualTo(samePatient ? 1 : 0);
+  }
+
   @Test
   void aUserWhomAWrongFilterDeletesHasTheSameTicketsAfterConsentingAgain() throws Exception {
     String name = "ldap-" + patient;

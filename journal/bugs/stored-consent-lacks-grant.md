@@ -66,3 +66,18 @@ stay. `anUndatedConsentThatHadNeitherIdNorStampGetsItsGrant` is the expected fai
 ### Cost
 Each server makes about ten searches in the first ten minutes of such a write, and twelve more in its 30 days. Nothing
 was timed.
+
+## The refusal that ended it
+
+### Fix
+A plain server answers 422 if a Consent has no id at its first hook. That deleted `PostedConsents` and the search of the
+provider. HAPI's own provider sets the id first, so a POST to it works as before. A refused denial or withdrawal holds
+the grants that it may cover, as any refused denial does. Storing it would have left holds that nothing could settle.
+
+### Test
+`aConsentWithoutAnIdIsRefusedBeforeItIsStored` and `aNoThatIsRefusedForLackOfAnIdStillStopsAccess` failed in all five
+cases without the fix. They replace the five tests of the search, which all began with a write that is now refused.
+
+### Cost
+A provider that leaves the id to its database must choose it earlier. A note without an id, from an earlier release's
+server that died, still opens. It keeps its holds and gives nothing until that Consent is saved again.

@@ -64,10 +64,6 @@ record Consent(
         id, patient, version, provisional, Span.ALWAYS, List.of(), List.of(), List.of());
   }
 
-  Consent named(String name) {
-    return new Consent(name, patient, version, provisional, decided, permits, withdrawn, denials);
-  }
-
   Consent asProvisional() {
     return new Consent(id, patient, version, true, decided, permits, withdrawn, denials);
   }

@@ -49,9 +49,6 @@ final class HookedWrites {
   synchronized void committing(Write write) {
     List<Write> one = List.of(write);
     Begun begun = begun(write.id());
-    if (begun == null) {
-      begun = begun("");
-    }
     WriteSet read = reader.read(one, false);
     if (begun == null) {
       plain.committed(one, read, read.late(grant -> null));

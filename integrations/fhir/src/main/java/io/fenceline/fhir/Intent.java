@@ -21,10 +21,6 @@ record Intent(
    */
   record Expected(String id, String before, String after) {}
 
-  boolean hasIds() {
-    return consents.stream().noneMatch(one -> one.id.isEmpty());
-  }
-
   Intent with(List<Expected> expected, List<Given> versions) {
     return new Intent(base, tenant, begun, expected, new LateWrites(versions, writes.extensions()));
   }

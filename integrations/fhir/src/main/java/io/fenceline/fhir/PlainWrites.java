@@ -33,12 +33,16 @@ final class PlainWrites {
   /** For a write of which no server can tell. Its holds stay. */
   private static final Duration KEPT_AT_MOST = Duration.ofDays(30);
 
+  /** If its server stopped, nothing could tell whether such a Consent had been stored. */
+  private static final String NO_ID =
+      "this server gave the Consent no id before its STORAGE_PRESTORAGE hook;"
+          + " send it by PUT with an id, or have the provider set one first";
+
   /** A write of this process. */
   final class Open {
     private final OpenWrite.Name name = new OpenWrite.Name(UUID.randomUUID().toString(), PLAIN);
     private final WriteSet begun;
     private final boolean isFollowed;
-    private final boolean hadIds;
     private volatile Intent intent;
 
     /** Whether a later write of its Consents was applied while it was under way. */
@@ -50,16 +54,15 @@ final class PlainWrites {
     private Open(WriteSet begun, Intent intent, boolean isFollowed) {
       this.begun = begun;
       this.intent = intent;
-      hadIds = intent.hasIds();
       this.isFollowed = isFollowed;
     }
 
-    /** The provider may have given a Consent its id since the write began. */
+    /** The provider may have changed a Consent since the write began. */
     void committing(List<Write> writes, WriteSet read) {
       Intent first = intent;
       intent = first.with(expected(writes), read.versions());
       if (!intent.consents().equals(first.consents())) {
-        Sweeps.attempt("note a Consent's id", () -> renote(name.id(), first, intent));
+        Sweeps.attempt("note a changed write", () -> renote(name.id(), first, intent));
       }
     }
 
@@ -72,7 +75,7 @@ final class PlainWrites {
      * its hooks. So if another has been stored over it, it counts from the first hook.
      */
     void answered(WriteSet read) {
-      boolean overwritten = hadIds && find(intent) != Found.STORED;
+      boolean overwritten = find(intent) != Found.STORED;
       if (overwritten) {
         intent = intent.with(intent.consents(), begun.versions());
       }
@@ -139,6 +142,9 @@ final class PlainWrites {
    * @param isFollowed whether the caller is sure to say how they end
    */
   Open begin(List<Write> writes, WriteSet read, boolean isFollowed) {
+    if (writes.stream().anyMatch(write -> write.id().isEmpty())) {
+      throw read.refusal(writes, NO_ID);
+    }
     // Inside a transaction, the provider would show what that has yet to commit.
     boolean mayRead = !ConsentInterceptor.inTransaction();
     read.check(id -> sendIfStored(id, mayRead));
@@ -177,8 +183,7 @@ final class PlainWrites {
 
   private boolean sendIfStored(String id, boolean mayRead) {
     Open open = own.get(id);
-    Intent noted = open == null ? intents.all().get(id) : open.intent;
-    Intent intent = noted != null && mayRead ? withIds(id, noted) : noted;
+    Intent intent = open == null ? intents.all().get(id) : open.intent;
     if (intent == null
         || !((open != null && open.end == Found.STORED)
             || (mayRead && find(intent) == Found.STORED))) {
@@ -186,26 +191,6 @@ final class PlainWrites {
     }
     send(id, intent);
     return true;
-  }
-
-  /** Notes the ids that it finds, since a search no longer counts one that the log knows. */
-  private Intent withIds(String id, Intent noted) {
-    Open open = own.get(id);
-    if (noted.hasIds() || isUnderWay(id) || (open != null && open.end == Found.NOT_STORED)) {
-      return noted;
-    }
-    Intent found =
-        Sweeps.attempt(
-            "search for a Consent that had no id",
-            () -> new PostedConsents(client, providers).withIds(noted),
-            noted);
-    if (found.hasIds()) {
-      renote(id, noted, found);
-      if (open != null) {
-        open.intent = found;
-      }
-    }
-    return found;
   }
 
   private void renote(String id, Intent first, Intent next) {
@@ -237,19 +222,13 @@ final class PlainWrites {
           now.put(id, age);
           // A write is left to its own request until the next sweep.
           if ((age > 0 || (open != null && open.end != null))
-              && (Sweeps.isDue(age) || isSearchDue(age))) {
+              && Sweeps.isDue(age)) {
             Sweeps.attempt("tell what became of a write", () -> settle(id, one.getValue(), age));
           }
         });
   }
 
-  /** A search may cost its provider much, so the wait for the next one doubles. */
-  private static boolean isSearchDue(int age) {
-    return Integer.bitCount(age) <= 1;
-  }
-
-  private void settle(String id, Intent noted, int age) {
-    Intent intent = isSearchDue(age) ? withIds(id, noted) : noted;
+  private void settle(String id, Intent intent, int age) {
     Open open = own.get(id);
     Found end = open == null ? null : open.end;
     Found found = end == Found.STORED ? end : find(intent);

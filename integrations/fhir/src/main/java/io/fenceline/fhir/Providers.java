@@ -1,30 +1,20 @@
 package io.fenceline.fhir;
 
-import ca.uhn.fhir.rest.api.QualifiedParamList;
-import ca.uhn.fhir.rest.api.RequestTypeEnum;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.server.RestfulServer;
 import ca.uhn.fhir.rest.server.exceptions.ResourceGoneException;
 import ca.uhn.fhir.rest.server.exceptions.ResourceNotFoundException;
-import ca.uhn.fhir.rest.server.method.IParameter;
-import ca.uhn.fhir.rest.server.method.MethodMatchEnum;
 import ca.uhn.fhir.rest.server.method.ReadMethodBinding;
-import ca.uhn.fhir.rest.server.method.SearchMethodBinding;
-import ca.uhn.fhir.rest.server.method.SearchParameter;
 import java.lang.reflect.Method;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
 
 /** Asks plain servers' own providers what has become of a write. */
@@ -37,8 +27,6 @@ final class Providers {
 
   /** A caller can choose the address by a header. */
   private static final int MOST_ADDRESSES = 1_000;
-
-  private static final int MOST_RESULTS = 10_000;
 
   private final Map<String, RestfulServer> byBase = new ConcurrentHashMap<>();
 
@@ -104,43 +92,6 @@ final class Providers {
     } catch (ResourceNotFoundException | ResourceGoneException absent) {
       return "";
     }
-  }
-
-  /** What a search by patient serves, which may include others' Consents. */
-  List<IBaseResource> search(Intent intent, String patient) {
-    return serversOf(intent).stream()
-        .flatMap(server -> search(server, "Patient/" + patient, intent.tenant()).stream())
-        .filter(Write::isConsent)
-        .toList();
-  }
-
-  private static List<IBaseResource> search(
-      RestfulServer server, String patient, @Nullable String tenant) {
-    RequestDetails request = request(server, tenant);
-    request.setRequestType(RequestTypeEnum.GET);
-    request.setParameters(new HashMap<>(Map.of("patient", new String[] {patient})));
-    SearchMethodBinding search =
-        methods(server, SearchMethodBinding.class)
-            .filter(one -> one.incomingServerRequestMatchesMethod(request) != MethodMatchEnum.NONE)
-            .max(
-                Comparator.comparing(
-                    one -> one.getParameters().stream().anyMatch(Providers::isPatient)))
-            .orElse(null);
-    if (search == null) {
-      return List.of();
-    }
-    Object[] arguments = arguments(search.getMethod(), request);
-    for (int i = 0; i < arguments.length; i++) {
-      if (search.getParameters().get(i) instanceof SearchParameter one && isPatient(one)) {
-        arguments[i] =
-            one.parse(server.getFhirContext(), List.of(QualifiedParamList.singleton(patient)));
-      }
-    }
-    return search.invokeServer(server, request, arguments).getResources(0, MOST_RESULTS);
-  }
-
-  private static boolean isPatient(IParameter parameter) {
-    return parameter instanceof SearchParameter one && one.getName().equals("patient");
   }
 
   private Set<RestfulServer> serversOf(Intent intent) {

@@ -269,7 +269,27 @@ final class WriteSet {
           .filter(write -> write.stored == null || changed.contains(write.id()))
           .forEach(write -> noteDenial(write, denials));
     }
-    Set<String> answer = new LinkedHashSet<>(causes.values());
+    return refusalHolding(denials, causes.values());
+  }
+
+  /** Refuses writes that it could read. What they may take away is held all the same. */
+  RuntimeException refusal(List<Write> writes, String why) {
+    Map<RefusedDenial, String> denials = new LinkedHashMap<>();
+    for (Write write : writes) {
+      if (!write.deletes) {
+        noteDenial(write, denials);
+        reader
+            .mayWithdraw(
+                new Element("Consent", write.written()), write.envelope(false, Instant.now()))
+            .ifPresent(one -> denials.put(one, write.id()));
+      }
+    }
+    return refusalHolding(denials, List.of(why));
+  }
+
+  private RuntimeException refusalHolding(
+      Map<RefusedDenial, String> denials, Collection<String> causes) {
+    Set<String> answer = new LinkedHashSet<>(causes);
     answer.addAll(hold(denials));
     return new UnprocessableEntityException(String.join("; ", answer));
   }

@@ -2,20 +2,16 @@ package io.fenceline.fhir;
 
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ca.uhn.fhir.context.FhirContext;
 import ca.uhn.fhir.interceptor.api.IAnonymousInterceptor;
 import ca.uhn.fhir.interceptor.api.IInterceptorService;
 import ca.uhn.fhir.interceptor.api.Pointcut;
-import ca.uhn.fhir.rest.annotation.OptionalParam;
-import ca.uhn.fhir.rest.annotation.RequiredParam;
-import ca.uhn.fhir.rest.annotation.Search;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
-import ca.uhn.fhir.rest.param.ReferenceParam;
-import ca.uhn.fhir.rest.param.TokenParam;
 import ca.uhn.fhir.rest.server.RestfulServer;
+import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
 import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
 import ca.uhn.fhir.rest.server.interceptor.auth.IAuthRule;
 import ca.uhn.fhir.rest.server.interceptor.auth.RuleBuilder;
@@ -28,7 +24,6 @@ import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -54,6 +49,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionSynchronizationUtils;
 
 /** Each test writes one patient's Consent to a HAPI FHIR server, over HTTP. */
 @Tag("java17")
@@ -365,97 +363,51 @@ class HapiServerIT {
     Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(observations).ticket() != null);
   }
 
-  @Test
-  void aConsentThatHadNoIdWhenItsServerDiedGetsItsGrant() throws Exception {
-    var posted = dieWhileCreating(consent().without("id"));
-    posted.setId(patient);
-    provider.store(posted);
-    send(request().GET(), 200);
-    assertThatCode(() ->
-            Awaitility.await()
-                .atMost(RETRY_LIMIT)
-                .until(() -> state(observations).ticket() != null))
-        .as("the grant of a Consent that is served")
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  @KnownBug(
-      name = "stored-consent-lacks-grant",
-      failsWith = "the grant of a Consent that is served")
-  void anUndatedConsentThatHadNeitherIdNorStampGetsItsGrant() throws Exception {
-    var posted = dieWhileCreating(consent("/dateTime").without("id"));
-    posted.setId(patient);
-    provider.store(posted);
-    send(request().GET(), 200);
-    assertThatCode(() ->
-            Awaitility.await()
-                .atMost(RETRY_LIMIT)
-                .until(() -> state(observations).ticket() != null))
-        .as("the grant of a Consent that is served")
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  void aConsentThatWasFoundByItsPatientEndsWithItsDeletion() throws Exception {
-    var posted = dieWhileCreating(consent().without("id"));
-    posted.setId(patient);
-    provider.store(posted);
-    send(request().GET(), 200);
-    Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(observations).ticket() != null);
-    send(request().DELETE(), 204);
+  @ParameterizedTest
+  @CsvSource({"/language='en', false", "/dateTime, false", "/language='en', true"})
+  void aConsentWithoutAnIdIsRefusedBeforeItIsStored(String change, boolean inTransaction) {
+    if (inTransaction) {
+      TransactionSynchronizationManager.initSynchronization();
+    }
+    try {
+      assertThatThrownBy(
+              () -> {
+                new ConsentInterceptor(client)
+                    .creating(parse(consent(change).without("id")), ofThisServer());
+                TransactionSynchronizationUtils.triggerBeforeCommit(false);
+              })
+          .isInstanceOf(UnprocessableEntityException.class)
+          .hasMessageContaining("STORAGE_PRESTORAGE");
+    } finally {
+      TransactionSynchronizationManager.unbindResourceIfPossible(client);
+      TransactionSynchronizationManager.clear();
+    }
     assertThat(state(observations).ticket()).isNull();
   }
 
-  @Test
-  void aProvidersOwnSearchIsGivenThePatient() throws Exception {
-    var other = new RestfulServer(R4);
-    other.registerProvider(new SearchingProvider());
-    other.init();
-    var request = new SystemRequestDetails();
-    request.setServer(other);
-    request.setFhirServerBase("other");
-    Providers providers = new Providers();
-    var none = new LateWrites(List.of(), null);
-    var intent = new Intent(providers.meet(request), null, Instant.now(), List.of(), none);
-    assertThat(providers.search(intent, patient))
-        .extracting(found -> found.getIdElement().getIdPart())
-        .containsExactly(patient);
-  }
-
-  /** It also inherits a search that takes any parameter, and ignores it. */
-  public static final class SearchingProvider
-      extends HashMapResourceProvider<org.hl7.fhir.r4.model.Consent> {
-    SearchingProvider() {
-      super(R4, org.hl7.fhir.r4.model.Consent.class);
-    }
-
-    @Search
-    public List<IBaseResource> ofPatient(
-        @RequiredParam(name = "patient") ReferenceParam patient,
-        @OptionalParam(name = "status") TokenParam status) {
-      return List.of(new org.hl7.fhir.r4.model.Consent().setId(patient.getIdPart()));
-    }
+  @ParameterizedTest
+  @ValueSource(strings = {DENIAL, "/status='inactive'"})
+  void aNoThatIsRefusedForLackOfAnIdStillStopsAccess(String no) {
+    String ticket = await(client.grant(new Grant(observations, 0)));
+    ObjectNode json = consent(no, "/dateTime").without("id");
+    assertThatThrownBy(() -> dieWhileCreating(json))
+        .isInstanceOf(UnprocessableEntityException.class)
+        .hasMessageContainingAll("STORAGE_PRESTORAGE", "HELD");
+    assertThat(state(observations).hold()).isNotNull();
+    assertThat(state(observations).ticket()).isEqualTo(ticket);
   }
 
   @Test
-  void aDenialWithoutAnIdIsNotTakenForAnEarlierOneThatSaysTheSame() throws Exception {
-    ObjectNode denial =
-        consent(
-            DENIAL, "/dateTime", "/meta={'lastUpdated':'" + Instant.now().plusSeconds(60) + "'}");
-    send(request().PUT(HttpRequest.BodyPublishers.ofString(denial.toString())), 201);
-    String ticket = await(client.grant(new Grant(observations, state(observations).epoch())));
-    Thread.sleep(100);
-    var posted = dieWhileCreating(denial.without("id"));
-    Awaitility.await()
-        .during(Duration.ofSeconds(3))
-        .atMost(RETRY_LIMIT)
-        .until(() -> state(observations), now -> ticket.equals(now.ticket()) && now.hold() != null);
-    posted.setId("again" + patient);
-    provider.store(posted);
-    Awaitility.await("a later search")
-        .atMost(Duration.ofSeconds(45))
-        .until(() -> state(observations).hold() == null);
+  void aPostedConsentGetsItsGrantAndEndsWithItsDeletion() throws Exception {
+    URI all = request().build().uri().resolve("/Consent");
+    var body = HttpRequest.BodyPublishers.ofString(consent().without("id").toString());
+    String id =
+        R4.newJsonParser()
+            .parseResource(send(request().uri(all).POST(body), 201))
+            .getIdElement()
+            .getIdPart();
+    assertThat(state(observations).ticket()).isNotNull();
+    send(request().uri(all.resolve("/Consent/" + id)).DELETE(), 204);
     assertThat(state(observations).ticket()).isNull();
   }
 

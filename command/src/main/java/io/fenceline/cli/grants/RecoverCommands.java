@@ -281,8 +281,12 @@ public final class RecoverCommands {
         result = new BulkConfirm(client(), rows, rowReport, exported, dryRun).run(doubtful);
       }
       Map<Target, Instant> contradicted = grants.eachByItsGeneration(result.contradicted());
-      boolean held = holdAgain(grants, contradicted, BREAK);
-      held |= holdAgain(grants, result.doubtedEnds(), EARLIER_END);
+      boolean held = false;
+      try {
+        held = holdAgain(grants, contradicted, BREAK);
+      } finally {
+        held |= holdAgain(grants, result.doubtedEnds(), EARLIER_END);
+      }
       BulkSummary summary = result.summary();
       int left = state().unconfirmed();
       print(
@@ -310,7 +314,7 @@ public final class RecoverCommands {
         Target target = one.target();
         note(
             Printable.of(
-                "patient '%s', app '%s', scope '%s' was confirmed, but this export shows %s at %s, so it %s HELD in case %s; lift that hold if %s"
+                "patient '%s', app '%s', scope '%s' was confirmed, but this export shows %s at %s, so it %s HELD for %s; lift that hold if %s"
                     .formatted(
                         target.patient(),
                         target.app(),

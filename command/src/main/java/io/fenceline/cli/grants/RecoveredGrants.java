@@ -2,6 +2,7 @@ package io.fenceline.cli.grants;
 
 import static io.fenceline.client.FencelineClient.await;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
@@ -15,6 +16,7 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Recovered;
 import io.fenceline.client.Search;
@@ -207,16 +209,29 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
         case CLOSED -> {}
       }
     }
-    open.addAll(
-        done(
-            fresh,
-            one ->
-                client.hold(
-                    one.target,
-                    caseReference(),
-                    one.reason(why),
-                    key(one.evidence + "-hold", one.target))));
+    open.addAll(done(fresh, one -> place(one, why)));
     return open;
+  }
+
+  /** Past a patient's limit of holds, the log still has places for doubts about single grants. */
+  private CompletableFuture<Receipt> place(Shown one, String why) {
+    String reason = one.reason(why);
+    return client
+        .hold(one.target, caseReference(), reason, key(one.evidence + "-hold", one.target))
+        .exceptionallyCompose(failure ->
+            !one.target.scope().isEmpty() && isInvalid(failure)
+                ? client.hold(
+                    one.target,
+                    Hold.IN_DOUBT,
+                    caseReference() + ": " + reason,
+                    key(one.evidence + "-doubt", one.target))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isInvalid(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause -> cause instanceof FencelineException e && e.problem().is(Problem.Kind.INVALID));
   }
 
   /** The holds, and the revokes of whole apps, in this recovery's case. */
@@ -236,9 +251,13 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
     return prefix + "-" + Hashing.sha256().hashBytes(ApiProtocol.encode(targets));
   }
 
-  /** The items whose calls stand. A key that has another case was used in an earlier recovery. */
+  /**
+   * The items whose calls stand. A key that has another case was used in an earlier recovery. A
+   * refusal at a limit is thrown only once every other item has had its turn.
+   */
   private static <T> List<T> done(List<T> items, Function<T, CompletableFuture<Receipt>> call) {
     List<T> done = new ArrayList<>();
+    FencelineException atLimit = null;
     for (List<T> some : Lists.partition(items, AT_ONCE)) {
       List<CompletableFuture<Receipt>> receipts = some.stream().map(call).toList();
       for (int i = 0; i < some.size(); i++) {
@@ -247,11 +266,16 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
           done.add(some.get(i));
         } catch (FencelineException refusal) {
           Problem problem = refusal.problem();
-          if (!problem.is(Problem.Kind.NOT_DONE) && !problem.is(Problem.Kind.KEY_REUSED)) {
+          if (problem.is(Problem.Kind.INVALID)) {
+            atLimit = refusal;
+          } else if (!problem.is(Problem.Kind.NOT_DONE) && !problem.is(Problem.Kind.KEY_REUSED)) {
             throw refusal;
           }
         }
       }
+    }
+    if (atLimit != null) {
+      throw atLimit;
     }
     return done;
   }

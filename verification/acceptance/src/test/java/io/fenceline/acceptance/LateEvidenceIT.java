@@ -3,6 +3,7 @@ package io.fenceline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +77,29 @@ class LateEvidenceIT extends OnSite {
         () -> guard.findRevoked(recovered).cardinality() == 2);
     assertThat(guard.findRevoked(List.of(ofGap, since)).isEmpty()).isTrue();
     assertThat(client.lookUp(labs("fay")).get().ticket()).isEqualTo(since.toString());
+  }
+
+  @Test
+  void aPatientsLimitOfHoldsLeavesNoDoubtedGrantLive() throws Exception {
+    List.of("ann", "bob").forEach(this::grant);
+    Path backup = new Recovery(site).backUp();
+    Instant inGap = Instant.now();
+    recover(backup);
+    site.ok("recover apply --no-table");
+    site.run(0, confirming(LONG_AGO, "ann", "bob"));
+    Target other = Targets.grant("ann", "coach", "labs");
+    for (int i = 0; i < 1_000; i += 50) {
+      IntStream.range(i, i + 50)
+          .mapToObj(n -> client.beginHold(other, "full", "a doubt", "full-" + n))
+          .toList()
+          .forEach(FencelineClient::await);
+    }
+    for (int run = 0; run < 2; run++) {
+      assertThat(site.run(4, confirming(inGap, "ann", "bob"))).contains("'ann'", "'bob'");
+    }
+    assertThat(client.holdsOf("ann").get()).hasSize(1_001);
+    assertThat(client.lookUp(labs("ann")).get().hold()).isNotNull();
+    assertThat(client.lookUp(labs("bob")).get().hold()).isNotNull();
   }
 
   @Test

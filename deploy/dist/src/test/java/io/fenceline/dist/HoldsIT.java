@@ -63,6 +63,7 @@ class HoldsIT extends OnLocalCluster {
           .contains("Revocation receipt 5", "ended 1 live grant", "barred");
       isRevoked(guard, ann);
     }
+    assertThat(shell.fenceline("hold revoke 5").err()).contains("5 is a bar");
     write("new.csv", "patient,app,scope,epoch\ncy,diary,labs,1\ncy,coach,labs,0\n");
     assertThat(shell.fenceline("grant --file new.csv").expect(4).err())
         .contains("line 2", "hold 5 of case '14'");

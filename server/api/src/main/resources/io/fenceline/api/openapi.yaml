@@ -520,6 +520,7 @@ paths:
       summary: Turn a hold into a revoke of its target
       description: |
         It needs the same roles as a lift. A repeat gives the first receipt, or `not-done` if the hold was lifted.
+        Without `bar`, the id of an open bar gets `not-done` too.
       security: [token: [revoke]]
       parameters:
         - $ref: "#/components/parameters/wait"

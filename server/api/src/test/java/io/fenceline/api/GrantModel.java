@@ -20,7 +20,7 @@ final class GrantModel {
     }
   }
 
-  record OpenHold(long id, Scope scope, String reference) {
+  record OpenHold(long id, Scope scope, String reference, boolean bar) {
     boolean isWithdrawal() {
       return reference.equals(Hold.WITHDRAWN);
     }
@@ -68,6 +68,9 @@ final class GrantModel {
 
   /** Returns whether the hold is now closed in that way. */
   boolean close(long id, boolean revoke) {
+    if (revoke && holds.containsKey(id) && holds.get(id).bar()) {
+      return false;
+    }
     OpenHold hold = holds.remove(id);
     if (hold != null) {
       closed.put(id, revoke);

@@ -253,7 +253,7 @@ class LateCallsTest {
         if (bar) {
           model.revoke(scope);
         }
-        model.holds.put(id, new OpenHold(id, scope, reference));
+        model.holds.put(id, new OpenHold(id, scope, reference, bar));
       }
     }
   }

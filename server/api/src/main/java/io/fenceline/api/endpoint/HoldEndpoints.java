@@ -133,6 +133,19 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
     return close(call, bar ? Action.REVOKE_AND_BAR : Action.REVOKE);
   }
 
+  /** A revoke closes its hold, so that of a bar would let the app be granted again. */
+  private Future<Answer> requireNoBar(ApiCall call, long id) {
+    return holdsAfter(call, "", id - 1, 1)
+        .map(open -> {
+          if (open.getHoldsList().stream().anyMatch(one -> one.getId() == id && one.getBar())) {
+            throw NOT_DONE.because(
+                "nothing was done: %d is a bar, so its app has been revoked; only a lift ends a bar"
+                    .formatted(id));
+          }
+          return open;
+        });
+  }
+
   private Future<Reply> close(ApiCall call, Action action) {
     int waitMillis = call.parameters().waitMillis();
     return call.body()
@@ -147,7 +160,10 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
               .setRank(rank(call))
               .setRevoke(action.revokes())
               .setBar(action == Action.REVOKE_AND_BAR);
-          return log.submit(call, request);
+          return action == Action.REVOKE
+              ? requireNoBar(call, request.getLift().getHolds(0))
+                  .compose(_ -> log.submit(call, request))
+              : log.submit(call, request);
         })
         .compose(answer -> {
           ClosedHold closed = answer.getClosed(0);

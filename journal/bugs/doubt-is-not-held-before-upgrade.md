@@ -29,3 +29,6 @@ Two more calls for each load, and for each server every 10 s. The doubts have 3.
 That limit now refuses a connector's hold only on a grant that is held already: see
 [the fix and its test](failed-commit-still-revokes.md#at-a-patients-limit-of-holds). A grant that has been held 2,047
 times still stays live, since its cell has no room to say otherwise.
+
+## Connectors now need holds
+They [refuse a log that takes none](../connectors-need-holds.md). That page says which cases are left.

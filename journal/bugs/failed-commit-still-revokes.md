@@ -64,3 +64,6 @@ could then never withdraw through that server.
 ### Cost
 Entries have version 7, rows version 8, and the history format 7. A patient's row can have 31,000 marks of holds.
 Nothing was timed.
+
+## Connectors now need holds
+They [refuse a log that takes none](../connectors-need-holds.md). That page says which cases are left.

@@ -14,6 +14,7 @@ import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Problem;
 import io.fenceline.fhir.ConsentBatch;
+import io.fenceline.fhir.HoldsRequired;
 import io.fenceline.fhir.KeptDoubts;
 import io.fenceline.fhir.RestoreGap;
 import io.fenceline.fhir.SharedZone;
@@ -157,6 +158,7 @@ public final class ConsentCommand extends ClientCommand {
   }
 
   private Exit load() throws IOException {
+    HoldsRequired.check(client());
     ConsentReport report = new ConsentReport(client(), dryRun, this::note);
     ZoneId used = zone == null ? SharedZone.of(client()) : zone;
     ConsentBatch batch = new ConsentBatch(Clock.system(used), report);

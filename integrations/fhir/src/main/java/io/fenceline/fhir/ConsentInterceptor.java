@@ -21,8 +21,8 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 
 /**
  * Grants and revokes as a HAPI FHIR server stores R4 Consents. What a write takes away is held
- * before it commits, and revoked afterwards. Where nothing can be held, it is revoked before. A
- * grant is made only afterwards. So a failure anywhere leaves less access, never more.
+ * before it commits, and revoked afterwards. A grant is made only afterwards. So a failure anywhere
+ * leaves less access, never more.
  *
  * <p>On a server with transactions, the hooks only note each write: see {@link PendingWrites}. On
  * one without, see {@link HookedWrites}.
@@ -44,8 +44,10 @@ public final class ConsentInterceptor {
    * On JPA storage, it finds HAPI's database when anything is first read or written.
    *
    * @param client whose token has the roles grant, revoke and audit
+   * @throws IllegalStateException if the log takes no holds
    */
   public ConsentInterceptor(FencelineClient client) {
+    HoldsRequired.check(client);
     reader = new WriteReader(client);
     plain = new PlainWrites(client);
     OutboxFinder finder = new OutboxFinder(client);
@@ -58,8 +60,10 @@ public final class ConsentInterceptor {
    * unmade, and goes on until the client is closed.
    *
    * @param database HAPI's own, in which it creates the table {@code FENCELINE_OUTBOX}
+   * @throws IllegalStateException if the log takes no holds
    */
   public ConsentInterceptor(FencelineClient client, EntityManagerFactory database) {
+    HoldsRequired.check(client);
     reader = new WriteReader(client);
     plain = new PlainWrites(client);
     Outbox started = Outbox.start(client, database);

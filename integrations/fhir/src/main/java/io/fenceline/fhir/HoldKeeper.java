@@ -53,9 +53,6 @@ final class HoldKeeper {
     }
   }
 
-  /** A write that has yet to commit cannot be held, and so must revoke. */
-  static final class CannotHold extends RuntimeException {}
-
   private static final String NO_HOLDS_YET =
       "nothing is held before 'fenceline hold fleet-upgraded', so a grant STAYS LIVE though ";
 
@@ -165,6 +162,10 @@ final class HoldKeeper {
     return unheld.containsKey(patient);
   }
 
+  boolean foundHoldsOff() {
+    return holdsAreOff;
+  }
+
   boolean takesHolds() {
     return list("(any patient)") != null;
   }
@@ -180,24 +181,23 @@ final class HoldKeeper {
 
   /**
    * For a write that has yet to commit. It lifts nothing, since it makes no revoke that may be
-   * owed.
+   * owed. A grant that the log will not hold is revoked after the commit like the others.
    *
    * @param asStored plans for the record without that write
    */
   Work plan(OpenWrite.Name name, Plan ifCommitted, Supplier<Plan> asStored) {
     Doubts before = ifCommitted.change.before().doubts();
     Map<String, Long> open = list(ifCommitted.change.patient());
-    if (open == null || !refused.isEmpty()) {
-      throw new CannotHold();
-    }
     OpenWrite write = OpenWrite.of(name, ifCommitted);
-    if (write == null) {
+    if (open == null || write == null) {
       return Work.none(before);
     }
     Doubts doubts = before.withWrite(name.id(), write);
     List<Pause> asked = List.copyOf(new Pauses(asStored.get(), doubts).all.keySet());
     List<Pause> kept = Stream.concat(before.pauses().stream(), asked.stream()).distinct().toList();
-    return new Work(doubts.withPauses(kept), Map.of(), missing(asked, open), Map.of(), false);
+    List<Pause> toPlace =
+        missing(asked, open).stream().filter(one -> !refused.contains(one.grant())).toList();
+    return new Work(doubts.withPauses(kept), Map.of(), toPlace, Map.of(), false);
   }
 
   /**
@@ -231,7 +231,7 @@ final class HoldKeeper {
     return isOpen ? pause.at(Stage.PLACED) : pause;
   }
 
-  /** Null if the log takes no holds. A node of release 0.4.0 does not know the question. */
+  /** Null if the log takes no holds. */
   private @Nullable Map<String, Long> list(String patient) {
     if (holdsAreOff) {
       return null;
@@ -248,8 +248,7 @@ final class HoldKeeper {
                   }));
       return open;
     } catch (FencelineException failure) {
-      if (!failure.problem().is(Problem.Kind.HOLDS_OFF)
-          && !failure.problem().is(Problem.Kind.NOT_FOUND)) {
+      if (!HoldsRequired.areOff(failure)) {
         throw failure;
       }
       holdsAreOff = true;

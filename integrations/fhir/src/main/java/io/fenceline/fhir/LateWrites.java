@@ -57,8 +57,7 @@ record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
                 .anyMatch(
                     one -> one.id.equals(id) && one.grant.equals(grant) && one.stands(client));
     Logged outcome = new Logged();
-    new Reconciler(client, Mode.APPLY, late(mayExtend), outcome, name, none -> {})
-        .run(versions, Runnable::run);
+    new Reconciler(client, Mode.APPLY, late(mayExtend), outcome, name).run(versions, Runnable::run);
     return !outcome.awaitsALift;
   }
 

@@ -20,14 +20,14 @@ import java.util.function.BooleanSupplier;
  * Consents, which exists if and only if it has committed. The entry stays until the log has taken
  * it. Its own request sends it first. If that fails, or its server stops, any server on the
  * database does. A transaction that has ended without its entry has its {@linkplain HeldWrites
- * holds lifted}. If it could place none, it is {@linkplain RevokingWrites retracted}.
+ * holds lifted}. One of an earlier release may have to be {@linkplain Retractions retracted}.
  */
 final class Outbox {
 
   private final FencelineClient client;
   private final OutboxTable table;
   private final HeldWrites held;
-  private final RevokingWrites revoking;
+  private final Retractions retractions;
 
   /** The entries that the log has taken, until they are removed. */
   private final Set<String> sent = ConcurrentHashMap.newKeySet();
@@ -39,7 +39,7 @@ final class Outbox {
     this.client = client;
     this.table = table;
     held = new HeldWrites(client, table);
-    revoking = new RevokingWrites(client, table);
+    retractions = new Retractions(client);
   }
 
   /** It works until the client or the database is closed. */
@@ -80,9 +80,8 @@ final class Outbox {
   }
 
   /** A commit that is reported as failed may have landed, or may yet. */
-  void retractUnlessCommitted(String id, WriteSet writes) {
+  void retractUnlessCommitted(WriteSet writes) {
     held.failed(writes.patients());
-    revoking.failed(id, writes);
   }
 
   private void sendAll() {
@@ -92,7 +91,7 @@ final class Outbox {
 
   private void retractAll() {
     held.sweep();
-    revoking.sweep();
+    attempt("look for writes to take back", () -> retractions.sweep(table));
   }
 
   /** An entry is left to its own request until the next sweep. */

@@ -214,7 +214,7 @@ final class PendingWrites implements TransactionSynchronization {
           @Override
           public void afterCompletion(int status) {
             if (status != STATUS_COMMITTED) {
-              outbox.retractUnlessCommitted(entry.id(), all);
+              outbox.retractUnlessCommitted(all);
             }
           }
         });

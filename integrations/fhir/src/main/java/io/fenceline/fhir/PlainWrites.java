@@ -221,8 +221,7 @@ final class PlainWrites {
           int age = earlier.getOrDefault(id, -1) + 1;
           now.put(id, age);
           // A write is left to its own request until the next sweep.
-          if ((age > 0 || (open != null && open.end != null))
-              && Sweeps.isDue(age)) {
+          if ((age > 0 || (open != null && open.end != null)) && Sweeps.isDue(age)) {
             Sweeps.attempt("tell what became of a write", () -> settle(id, one.getValue(), age));
           }
         });
@@ -283,17 +282,13 @@ final class PlainWrites {
   }
 
   private void takeBack(String id, Intent intent) {
-    Open open = own.get(id);
     Reconciler reconciler = LateWrites.reconciler(client);
-    var unused =
-        reconciler.retract(
-            open == null || open.end == null ? retractions.of(id) : open.begun.retractions());
+    var unused = reconciler.retract(retractions.of(id));
     intent.writes().patients().forEach(patient -> reconciler.forget(patient, List.of(id)));
   }
 
   private void drop(String id, Intent intent) {
-    Open open = own.get(id);
-    if (open == null || !open.begun.retractions().isEmpty()) {
+    if (!own.containsKey(id)) {
       retractions.drop(id);
     }
     intents.remove(intent.topic(), id);

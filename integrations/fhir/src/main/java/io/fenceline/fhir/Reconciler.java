@@ -27,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -49,8 +48,6 @@ final class Reconciler {
     DRY_RUN,
     /** For versions that may yet be rolled back: holds what they take away. */
     HOLD,
-    /** The same where nothing can be held: takes away what they do, and gives nothing. */
-    WITHDRAW,
     APPLY
   }
 
@@ -95,9 +92,6 @@ final class Reconciler {
   /** By patient, the ids that are {@linkplain PatientRecord#isUnfinished marked} until the end. */
   private final Map<String, Set<String>> unfinished = new ConcurrentHashMap<>();
 
-  /** Is told what it is about to write in {@link Mode#WITHDRAW}. */
-  private final Consumer<List<Retraction>> withdrawing;
-
   /** By patient, the doubts that it adds to records. */
   private final Map<String, KeptDoubts.Kept> keptDoubts = new HashMap<>();
 
@@ -117,7 +111,7 @@ final class Reconciler {
   private final Set<String> forgotten = new HashSet<>();
 
   Reconciler(FencelineClient client, Mode mode, Standing standing, Outcome outcome) {
-    this(client, mode, standing, outcome, null, retractions -> {});
+    this(client, mode, standing, outcome, null);
   }
 
   /** For the versions of one transaction, unless its name is null. */
@@ -126,9 +120,7 @@ final class Reconciler {
       Mode mode,
       Standing standing,
       Outcome outcome,
-      OpenWrite.@Nullable Name write,
-      Consumer<List<Retraction>> withdrawing) {
-    this.withdrawing = withdrawing;
+      OpenWrite.@Nullable Name write) {
     this.write = write;
     keeper = new HoldKeeper(client, standing, outcome);
     this.client = client;
@@ -177,6 +169,10 @@ final class Reconciler {
     untilDone(newestFirst.keySet(), Runnable::run, some -> takeBack(some, newestFirst, hidden));
     untilDone(newestFirst.keySet(), Runnable::run, some -> reconcile(some, Map.of()));
     return hidden.isEmpty();
+  }
+
+  boolean foundHoldsOff() {
+    return keeper.foundHoldsOff();
   }
 
   Map<String, OpenWrite> openWritesOf(String patient) {
@@ -319,12 +315,7 @@ final class Reconciler {
       steps.forEach(this::preview);
       return Set.of();
     }
-    if (mode == Mode.WITHDRAW) {
-      withdrawing.accept(
-          steps.stream()
-              .map(step -> Retraction.of(step.patient(), step.plan.change.before(), step.next))
-              .toList());
-    } else if (mode == Mode.APPLY) {
+    if (mode == Mode.APPLY) {
       steps.forEach(step -> keeper.keepUnheld(step.plan));
     }
     Set<String> again =
@@ -451,7 +442,6 @@ final class Reconciler {
     Change none = Change.of(change.patient(), change.before(), List.of(), standing, change.now());
     HoldKeeper.Work holds =
         keeper.plan(Objects.requireNonNull(write), plan, () -> planner.apply(none));
-    plan.revokes.clear();
     plan.earlierEnds.clear();
     plan.grants.clear();
     PatientRecord next = change.before().with(holds.doubts());
@@ -462,8 +452,9 @@ final class Reconciler {
             holds,
             next,
             next.equals(change.before()) ? null : RecordStore.update(stored, next));
-    if (step.isTooLarge()) {
-      throw new HoldKeeper.CannotHold();
+    // Any run would lift a hold that is not on record, so only a revoke then stops access.
+    if (!step.isTooLarge()) {
+      plan.revokes.clear();
     }
     return step;
   }
@@ -478,7 +469,7 @@ final class Reconciler {
             plan,
             refusedDenials.getOrDefault(stored.name(), Map.of()),
             mayHaveHolds.contains(stored.name()));
-    Step step = step(stored, plan, mode == Mode.WITHDRAW ? HoldKeeper.Work.none(known) : holds);
+    Step step = step(stored, plan, holds);
     return step.isTooLarge() && !step.holds.doubts().equals(known)
         ? step(stored, planner.apply(change), HoldKeeper.Work.none(known))
         : step;
@@ -487,11 +478,7 @@ final class Reconciler {
   private Step step(Stored<PatientRecord> stored, Plan plan, HoldKeeper.Work holds) {
     Change change = plan.change;
     PatientRecord kept = change.after();
-    if (mode == Mode.WITHDRAW) {
-      var versions = change.given().stream().map(given -> given.consent().asProvisional());
-      kept = change.before().with(versions.toList(), standing, change.now());
-      plan.grants.clear();
-    } else if (mode == Mode.APPLY) {
+    if (mode == Mode.APPLY) {
       Set<String> marked = new HashSet<>(plan.findings.onlyOnce);
       kept = plan.age.notedIn(kept.marking(marked, true));
       change.given().stream()
@@ -505,9 +492,7 @@ final class Reconciler {
     PatientRecord next =
         new PatientRecord(
             kept.consents(),
-            mode == Mode.WITHDRAW
-                ? SavedEnds.savedIn(plan.settle(kept.provisional()), plan)
-                : SavedEnds.settledIn(plan.settle(kept.provisional()), plan),
+            SavedEnds.settledIn(plan.settle(kept.provisional()), plan),
             List.copyOf(plan.held.claims.values()),
             kept.said(),
             holds.doubts());

@@ -5,20 +5,13 @@ import io.fenceline.receipt.Target;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** What a write put on a patient's record before its commit, to be taken off if that fails. */
+/**
+ * What a write of an earlier release put on a patient's record before its commit, to be taken off
+ * if that fails.
+ */
 record Retraction(String patient, PatientRecord before, PatientRecord written) {
-
-  /** It keeps only those parts of the records that such a write changes. */
-  static Retraction of(String patient, PatientRecord before, PatientRecord written) {
-    return new Retraction(patient, uncommittedPart(before), uncommittedPart(written));
-  }
-
-  private static PatientRecord uncommittedPart(PatientRecord whole) {
-    return new PatientRecord(Map.of(), whole.provisional(), whole.claims(), new TreeSet<>(), null);
-  }
 
   /** It leaves each Consent as it is of which a later version has come. */
   PatientRecord appliedTo(PatientRecord present) {

@@ -3,15 +3,15 @@ package io.fenceline.fhir;
 import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The ends that others had set on grants which an uncommitted write revoked or shortened. If that
- * write fails, the Consents from before it give those grants back only until these ends.
+ * The ends that others had set on grants which an uncommitted write of release 0.5.0 or earlier
+ * revoked or shortened. If that write fails, the Consents from before it give those grants back
+ * only until these ends.
  *
  * <p>Each is kept among the record's provisional versions, where a permit gives nothing, under an
  * id that no Consent can have. It is dated with the time of its write.
@@ -34,27 +34,6 @@ final class SavedEnds {
             && permitOf(saved).endsBefore(permit.ends())
         ? permitOf(saved)
         : permit;
-  }
-
-  /** The provisional versions, with the ends that this plan of an uncommitted write takes away. */
-  static Map<String, Consent> savedIn(Map<String, Consent> provisional, Plan plan) {
-    Map<String, Consent> all = new TreeMap<>(provisional);
-    all.values().removeIf(one -> isOne(one.id()) && isOverruled(one, plan.held));
-    Instant written = times(plan).max(Instant::compareTo).orElse(plan.change.now());
-    Span time = new Span(written, written);
-    for (PatientRecord.Claim claim : plan.held.claims.values()) {
-      Target grant = claim.target();
-      Instant ends = plan.held.state(grant).ends();
-      if (ends != null && !claim.ends().contains(ends) && plan.takesFrom(grant)) {
-        List<Permit> end = List.of(new Permit(grant, ends, ""));
-        Version version = new Version(0, null, time);
-        all.put(
-            id(grant),
-            new Consent(
-                id(grant), grant.patient(), version, true, time, end, List.of(), List.of()));
-      }
-    }
-    return all;
   }
 
   /** The provisional versions, without the ends that this plan of stored versions settles. */

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,7 +38,6 @@ final class WriteSet {
   private final FencelineClient client;
   private final ConsentReader reader;
   private final List<Given> versions = new ArrayList<>();
-  private final List<Retraction> retractions = new CopyOnWriteArrayList<>();
   private final Map<String, Write> byId = new HashMap<>();
 
   /** The withdrawals that are stored though they cannot be read, and why they cannot. */
@@ -54,7 +52,6 @@ final class WriteSet {
   private final List<Outcome.Unmet> found = new ArrayList<>();
 
   private boolean takesAway;
-  private volatile boolean mayBeSending;
 
   /** Only a write that asks for more of a grant may move the end that someone else has set. */
   private final Set<Asked> askedForLonger = new HashSet<>();
@@ -133,7 +130,7 @@ final class WriteSet {
     found.forEach(this::refuse);
   }
 
-  /** Has the log hold all that the checked writes take away, or revoke it if it takes no hold. */
+  /** Has the log hold all that the checked writes take away. */
   void withdrawAs(OpenWrite.Name name) {
     entry = name;
     Set<String> held = hold(mayWithdraw);
@@ -141,13 +138,10 @@ final class WriteSet {
       write.warn(why + ", so it ends only the grants that its earlier versions gave");
       held.forEach(write::warn);
     });
-    mayBeSending = true;
-    try {
-      run(Mode.HOLD, unmet -> {});
-    } catch (HoldKeeper.CannotHold refused) {
-      run(Mode.WITHDRAW, unmet -> {});
+    // The log was away at the start. Only a patient's No must not wait for the operator.
+    if (run(Mode.HOLD, unmet -> {}).foundHoldsOff() && onlyGives()) {
+      throw unavailable(HoldsRequired.REMEDY);
     }
-    mayBeSending = false;
     for (Outcome.Unmet unmet : found) {
       Write write = byId.get(unmet.place());
       if (write != null && unmet.kind().leavesAccessLive()) {
@@ -156,9 +150,12 @@ final class WriteSet {
     }
   }
 
-  /** Whether {@link #withdrawAs} failed, so that one of its calls may yet arrive. */
-  boolean mayBeSending() {
-    return mayBeSending;
+  private boolean onlyGives() {
+    return !takesAway
+        && versions.stream()
+            .filter(one -> !one.place().equals(REPLACED))
+            .map(Given::consent)
+            .allMatch(one -> one.denials().isEmpty() && !one.permits().isEmpty());
   }
 
   /** Turns a failure of the log into the answer that a server's caller gets. */
@@ -214,16 +211,6 @@ final class WriteSet {
       }
     }
     return new LateWrites(versions, extensions);
-  }
-
-  /**
-   * What undoes {@link #withdrawAs}, as far as a revoke can be undone. There is nothing for a
-   * draft, which leaves the same on record whether it was committed or not.
-   */
-  List<Retraction> retractions() {
-    return versions.stream().anyMatch(given -> given.consent().provisional())
-        ? List.of()
-        : retractions;
   }
 
   /** A denial that an update brings is decided now, and one that it keeps is not decided again. */
@@ -425,14 +412,7 @@ final class WriteSet {
             changed::contains,
             Standing.Source.WRITES,
             false);
-    return run(new Reconciler(client, mode, standing, outcome, entry, this::note), versions);
-  }
-
-  private void note(List<Retraction> more) {
-    retractions.addAll(more);
-    if (!retractions().isEmpty()) {
-      new Retractions(client).note(Objects.requireNonNull(entry), List.copyOf(retractions));
-    }
+    return run(new Reconciler(client, mode, standing, outcome, entry), versions);
   }
 
   private Reconciler run(Reconciler reconciler, List<Given> given) {

@@ -45,6 +45,13 @@ public final class ConsentProviderFactory extends JpaUserProviderFactory {
     Holds holds = new Holds(new Database(sessions), client);
     sessions.register(event -> {
       if (event instanceof PostMigrationEvent) {
+        if (holds.areKnownToBeOff()) {
+          // The refusal must not keep a stored withdrawal from the log.
+          outbox.drain();
+          throw new IllegalStateException(
+              "Fenceline's log takes no holds, which Keycloak needs; upgrade every log node, agent"
+                  + " and guard, and run 'fenceline hold fleet-upgraded'");
+        }
         background.repeat("fenceline-outbox", 1, outbox::drain);
         background.repeat("fenceline-unheld", 5, new UnheldGrants(holds)::pass);
         background.repeat("fenceline-unconfirmed", 1, new UnconfirmedGrants(holds)::sweep);

@@ -4,8 +4,12 @@ import static io.fenceline.client.FencelineClient.await;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Problem;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jboss.logging.Logger;
 
 /** Places and lifts the holds of {@link HoldEntity} rows. Any node may repeat any step. */
@@ -13,12 +17,33 @@ record Holds(Database database, FencelineClient fenceline) {
   /** In place of an id, for a hold that someone else has closed. */
   private static final long CLOSED = -1;
 
+  private static final int NO_EPOCH = 1_000;
+  private static final int START_SECONDS = 5;
   private static final Logger LOG = Logger.getLogger(Holds.class);
 
   /** Whether the log takes no holds yet. A node of release 0.4.0 does not know the request. */
   static boolean areOff(FencelineException failure) {
     return failure.problem().is(Problem.Kind.HOLDS_OFF)
         || failure.problem().is(Problem.Kind.NOT_FOUND);
+  }
+
+  /**
+   * Whether the log itself says so. Without an answer Keycloak must start, since it keeps
+   * withdrawals through an outage. Its token may not list holds, so it asks for one of no grant.
+   */
+  boolean areKnownToBeOff() {
+    Target none = Targets.grant("(none)", "(none)", "(none)");
+    try {
+      var unused =
+          await(
+              fenceline
+                  .beginHoldIn(none, NO_EPOCH, Hold.UNCONFIRMED, "a check", "keycloak-start")
+                  .copy()
+                  .completeOnTimeout(0L, START_SECONDS, TimeUnit.SECONDS));
+      return false;
+    } catch (FencelineException failure) {
+      return areOff(failure);
+    }
   }
 
   /** Yields false if the log refuses. A hold that someone has closed has had its answer. */

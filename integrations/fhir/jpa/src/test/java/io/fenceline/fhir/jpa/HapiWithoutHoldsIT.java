@@ -1,107 +1,113 @@
 package io.fenceline.fhir.jpa;
 
+import static io.fenceline.fhir.jpa.CommitFaults.datedNow;
+import static io.fenceline.fhir.jpa.CommitFaults.failToCommit;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.client.Targets;
+import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.GrantState;
+import io.fenceline.fhir.ConsentInterceptor;
 import io.fenceline.fhir.KeptDoubts;
 import io.fenceline.fhir.Outcome;
-import io.fenceline.harness.KnownBug;
-import java.util.ArrayList;
-import java.util.List;
-import org.assertj.core.api.AbstractThrowableAssert;
-import org.awaitility.Awaitility;
+import java.io.IOException;
+import java.time.Instant;
 import org.hl7.fhir.r4.model.Consent;
 import org.hl7.fhir.r4.model.Consent.ConsentState;
+import org.hl7.fhir.r4.model.DateTimeType;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Until the fleet is declared upgraded, a withdrawal revokes before its commit. */
+/** A log without holds is refused. This server has started only since the log was away. */
 @Tag(OnJpaStorage.WITHOUT_HOLDS)
-class HapiWithoutHoldsIT extends CommitFaults {
+class HapiWithoutHoldsIT extends OnJpaStorage {
+  private static ConsentInterceptor interceptor;
+
+  @BeforeAll
+  static void startDuringAnOutage() throws Exception {
+    proxy.hold();
+    try {
+      interceptor = new ConsentInterceptor(client, database);
+    } finally {
+      proxy.heal();
+    }
+  }
+
+  @BeforeEach
+  void grantThroughAnotherServer() throws IOException {
+    interceptors.unregisterInterceptor(interceptor);
+    try (FencelineClient other = FencelineClient.open(cluster.profile())) {
+      var earlier = new ConsentInterceptor(other, database);
+      interceptors.registerInterceptor(earlier);
+      put(permit("a", APP));
+      interceptors.unregisterInterceptor(earlier);
+    }
+    interceptors.registerInterceptor(interceptor);
+  }
+
+  @Test
+  void noInterceptorStartsWhileTheLogAnswers() {
+    assertThatThrownBy(() -> new ConsentInterceptor(client)).hasMessageContaining("fleet-upgraded");
+    assertThatThrownBy(() -> new ConsentInterceptor(client, database))
+        .hasMessageContaining("fleet-upgraded");
+  }
+
+  @Test
+  void aWriteThatOnlyGivesIsRefused() {
+    assertThatThrownBy(() -> put(permit("b", APP))).hasMessageContaining("fleet-upgraded");
+    assertRefused(404, () -> consents.read(id("b"), new SystemRequestDetails()));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"inactive", "deleted", "denial", "new denial", "cut short"})
-  void aWithdrawalRevokesBeforeItsCommit(String how) throws Exception {
-    put(permit("a", APP));
-    List<List<String>> liveAtCommit = new ArrayList<>();
-    commitThen(() -> takeAway(how), () -> liveAtCommit.add(liveApps()));
-    assertThat(liveAtCommit).containsExactly(List.of());
-  }
-
-  @Test
-  void aFailedWithdrawalThatIsNotTakenBackLeavesLessAccessUntilTheConsentChanges()
-      throws Exception {
-    put(permit("a", APP));
-    failToCommit(() -> {
-      put(withdrawal("a"));
-      put(permit("b", APP).setStatus(ConsentState.DRAFT));
-    });
+  void aWithdrawalRevokesBeforeItsAnswer(String how) {
+    switch (how) {
+      case "inactive" -> put(withdrawal("a"));
+      case "deleted" -> consents.delete(id("a"), new SystemRequestDetails());
+      case "denial" -> put(denial("a", APP));
+      case "new denial" -> put(datedNow(denial("b", APP)));
+      default -> put(endingAt(time(Instant.now().minusSeconds(1))));
+    }
     assertThat(liveApps()).isEmpty();
-    put(permit("a", APP).setLanguage("en"));
-    assertThat(liveApps()).containsExactly(APP);
   }
 
   @Test
-  @KnownBug(name = "failed-commit-still-revokes", failsWith = "the stored Consent's ticket")
+  void anEarlierEndTakesEffect() {
+    put(endingAt(new DateTimeType("2035")));
+    assertThat(state().ends()).isBefore("2036-01-03T00:00:00Z");
+  }
+
+  @Test
   void aWithdrawalWhoseCommitFailsLeavesTheTicket() {
-    put(permit("a", APP));
-    String before = state().ticket();
+    GrantState before = state();
     failToCommit(() -> put(withdrawal("a")));
-    awaitRetractions();
-    assertThat(state().ticket()).as("the stored Consent's ticket").isEqualTo(before);
-  }
-
-  @Test
-  void aKilledDenialBarsNoPermit() {
-    dieBeforeCommitting(() -> takeAway("new denial"));
-    awaitRetractions();
-    assertThatCode(() -> put(permit("a", APP)))
-        .as("a permit that no stored Consent denies")
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  @KnownBug(name = "doubt-is-not-held-before-upgrade", failsWith = "grants under a refused denial")
-  void aRefusedDenialStopsAccess() {
-    refuseADenial();
-    assertThat(usableApps()).as("grants under a refused denial").isEmpty();
-  }
-
-  @Test
-  void aRefusedDenialSaysThatItsGrantStaysLive() {
-    refuseADenial().hasMessageContainingAll("STAYS LIVE", "fleet-upgraded");
+    assertThat(state()).isEqualTo(before);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRefusedDenialIsHeldOnceItCanBeUnlessItWasReplaced(boolean replaced) {
-    refuseADenial();
+  void aRefusedDenialIsNamedAndIsHeldOnceItCanBeUnlessItWasReplaced(boolean replaced) {
     String ticket = state().ticket();
+    Consent denial = datedNow(denial("b", APP));
+    denial.getProvision().addPurpose().setCode("HMARKT");
+    assertThatThrownBy(() -> put(denial))
+        .hasMessageContainingAll("purpose", "STAYS LIVE", "fleet-upgraded");
     if (replaced) {
       put(denial("b", APP).setStatus(ConsentState.INACTIVE));
     }
     new KeptDoubts(cluster.client()).hold(new Outcome() {});
-    assertThat(usableApps()).hasSize(replaced ? 1 : 0);
+    assertThat(state().hold() == null).isEqualTo(replaced);
     assertThat(state().ticket()).isEqualTo(ticket);
   }
 
-  @Test
-  void aRevokeThatArrivesAfterItsWriteWasTakenBackLeavesTheStoredConsentAGrant() {
-    put(permit("a", APP));
-    dieBeforeCommitting(() -> put(withdrawal("a")));
-    Awaitility.await().atMost(PATIENCE).until(() -> !liveApps().isEmpty());
-    var grant = Targets.grant(patient, APP, "patient/Observation.read");
-    cluster.client().revoke(grant, patient, "(FHIR Consent)").await();
-    Awaitility.await().atMost(PATIENCE).until(() -> !liveApps().isEmpty());
-  }
-
-  private AbstractThrowableAssert<?, ?> refuseADenial() {
-    put(permit("a", APP));
-    Consent denial = datedNow(denial("b", APP));
-    denial.getProvision().addPurpose().setCode("HMARKT");
-    return assertThatThrownBy(() -> put(denial)).hasMessageContaining("purpose");
+  private Consent endingAt(DateTimeType end) {
+    Consent consent = permit("a", APP);
+    consent.getProvision().getPeriod().setEndElement(end);
+    return consent;
   }
 }

@@ -1,5 +1,7 @@
 # Ends after a jump of the clocks
 
+[measured-time](measured-time.md) has replaced this design. The holds at doubted ends remain.
+
 ## The problem
 If a time server takes most clocks two hours ahead, the log revoked every grant that ended in those hours, and purgers
 deleted the data. A run in which every clock was always wrong looks just like a right one, so that cannot be fixed. A

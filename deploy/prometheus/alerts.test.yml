@@ -92,3 +92,12 @@ tests:
         eval_time: 16m
         exp_samples: [{ labels: "{}", value: 1 }]
       - { expr: 'ALERTS{alertname="FencelineMemberGone"}', eval_time: 22m, exp_samples: [] }
+  - name: a doubt about the time raises an alarm until it is confirmed
+    interval: 1m
+    input_series:
+      - { series: 'fenceline_time_in_doubt{instance="n1"}', values: 0 1x4 0x4 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FencelineTimeInDoubt", alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'ALERTS{alertname="FencelineTimeInDoubt"}', eval_time: 8m, exp_samples: [] }

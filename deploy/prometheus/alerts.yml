@@ -48,6 +48,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A log node has trouble, such as a drifting clock. The status names it.
+      - alert: FencelineTimeInDoubt
+        expr: max(fenceline_time_in_doubt) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Grants are only held at their ends, and their data is not purged. Check the clocks, and run 'fenceline time confirm'.
       - alert: FencelineNodeCannotConfirm
         expr: fenceline_node_in_touch == 0 or up{job="fenceline"} == 0
         for: 1m

@@ -1,4 +1,4 @@
-# Open: an absent member puts off the revokes of ends
+# An absent member puts off the revokes of ends
 
 ## Who found it
 
@@ -26,3 +26,7 @@ a member has watched the clocks. It was not built, since a mistake there revokes
 ## Cost
 
 None.
+
+## Since the rule of measured time
+Under [the rule of measured time](../measured-time.md), no leader waits for every member. One that measured the outage ends the
+doubt. If none did, purges wait for `time confirm` by design, which the README has among the limits.

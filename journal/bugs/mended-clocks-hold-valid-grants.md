@@ -32,3 +32,7 @@ fix. `norDoesAShortOneThatIsMendedByAReboot` is the expected failure.
 ## Cost
 
 Two more entries for each step back. Not timed.
+
+## Since the rule of measured time
+Under [the rule of measured time](../measured-time.md), the holds last until `time confirm`, which lifts them at once. To a node that
+has rebooted, the mending is the same as an outage under clocks that are still wrong, so it stays a known issue.

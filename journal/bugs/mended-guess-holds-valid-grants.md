@@ -1,4 +1,4 @@
-# Open: clocks that are ahead for one boot hold valid grants
+# Clocks that are ahead for one boot hold valid grants
 
 ## Who found it
 
@@ -27,7 +27,5 @@ its agreement alone may only mean that it has rebooted too.
 
 None.
 
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+## Since the rule of measured time
+Under [the rule of measured time](../measured-time.md), this is one case of [mended-clocks-hold-valid-grants](mended-clocks-hold-valid-grants.md).

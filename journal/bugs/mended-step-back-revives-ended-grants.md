@@ -1,4 +1,4 @@
-# Open: mending a step back after a restart revives ended grants
+# Mending a step back after a restart revives ended grants
 
 ## Who found it
 
@@ -28,7 +28,6 @@ not come by the latest time that it allows for.
 
 None.
 
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+## Fixed since
+Under [the rule of measured time](../measured-time.md), the bounds are absolute times that only rise, so no mending of the clocks
+lowers them. `WrongClocksTest.anEndedGrantStaysStoppedIfTheClocksAreMendedAfterARestart` tests it.

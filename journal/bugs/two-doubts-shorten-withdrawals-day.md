@@ -1,4 +1,4 @@
-# Open: two doubts of the clocks shorten a withdrawal's day
+# Two doubts of the clocks shorten a withdrawal's day
 
 ## Who found it
 
@@ -28,7 +28,6 @@ None was tried, for lack of time. Entries must carry both sides of the doubt, wh
 
 None.
 
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+## Fixed since
+Under [the rule of measured time](../measured-time.md), a withdrawal's day runs from the latest time to the earliest, and there is
+only one doubt. `WrongClocksTest.aStepBackBesideAnOutageShortensNoWithdrawalsDay` tests it.

@@ -41,3 +41,9 @@ passes for drift.
 
 `aStepAheadDuringARestartEndsNoGrantEarly` and `aStepBackDuringARestartLetsNoGrantOutliveItsEnd` failed without this.
 The file `witnesses` has version 2. Not timed. The proof still stands for a reboot of every node.
+
+## Since the rule of measured time
+Under [the rule of measured time](../measured-time.md), clocks that are ahead revoke nothing early, and
+`clocksThatAreAllAheadFromTheStartEndNoGrantEarly` passes. The late half stays open. Ten hours of outage that end with the clocks
+nine hours behind leave every node in the same state as one hour of outage. Only holding every grant that has an end after
+each whole reboot would close it.

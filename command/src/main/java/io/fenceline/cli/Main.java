@@ -9,6 +9,7 @@ import io.fenceline.cli.cluster.InitCommand;
 import io.fenceline.cli.cluster.NodeCommands;
 import io.fenceline.cli.cluster.RestoreCommand;
 import io.fenceline.cli.cluster.StatusCommand;
+import io.fenceline.cli.cluster.TimeCommands;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.Failures;
 import io.fenceline.cli.demo.DemoCommand;
@@ -91,6 +92,7 @@ public final class Main {
           KeyCommands.class,
           KeyRingCommands.class,
           NodeCommands.class,
+          TimeCommands.class,
           BackupCommand.class,
           RecoverCommands.class,
           RestoreCommand.class,

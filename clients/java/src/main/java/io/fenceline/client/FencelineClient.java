@@ -581,6 +581,18 @@ public final class FencelineClient implements AutoCloseable {
     return bulk(query(Exchange.get("/v1/withdrawals"), Listed.class)).thenApply(Listed::withdrawn);
   }
 
+  /**
+   * Ends a {@linkplain Status#timeInDoubt doubt about the time}, and so revokes the grants that are
+   * held at ends which have come. It is refused unless the log's clocks are within a minute of
+   * this.
+   *
+   * @param trueTime from a source other than those clocks
+   */
+  public CompletableFuture<Void> confirmTime(Instant trueTime) {
+    byte[] body = ApiProtocol.encode(Map.of("time", trueTime.toString()));
+    return act(Exchange.put("/v1/time", body), Route.HEALTHY);
+  }
+
   /** Adds a running node that was started to join. */
   public CompletableFuture<Void> addNode(String name, String peerAddress) {
     byte[] body = ApiProtocol.encode(Map.of("address", peerAddress));

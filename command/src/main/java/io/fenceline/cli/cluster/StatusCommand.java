@@ -34,6 +34,7 @@ public final class StatusCommand extends ClientCommand {
         () ->
             heading(status)
                 + lostSites(status)
+                + time(status.timeInDoubt())
                 + holds(status)
                 + recovery(client, status)
                 + weakGuards(client, status)
@@ -80,6 +81,12 @@ public final class StatusCommand extends ClientCommand {
     lost.removeIf(site ->
         status.nodes().stream().anyMatch(node -> node.reachable() && site.equals(node.site())));
     return lost.isEmpty() ? "" : "No log node answers at " + String.join(" or ", lost) + ".\n";
+  }
+
+  private static String time(Status.@Nullable TimeInDoubt doubt) {
+    return doubt == null
+        ? ""
+        : TimeCommands.describe(doubt) + " Check the clocks, and run 'fenceline time confirm'.\n";
   }
 
   private static String at(@Nullable String site) {

@@ -43,7 +43,17 @@ public final class CellValues {
     return count(value) <= MAX_COUNT_HELD && turns(value) < 2 * MAX_HOLDS;
   }
 
-  /** The value once it is held. Only if it {@link #canBeHeld}. */
+  /** Whether it has room for a hold, if need be for a last one that can never be lifted. */
+  public static boolean canBeHeldForGood(int value) {
+    return count(value) <= MAX_COUNT_HELD;
+  }
+
+  /** Whether it has that last hold, which only a revoke ends. */
+  public static boolean isHeldForGood(int value) {
+    return turns(value) == MAX_TURNS;
+  }
+
+  /** The value once it is held. Only if it {@link #canBeHeldForGood}. */
   public static int held(int value) {
     return value | MARK | TURN;
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param absent the declared components that are not registered, if there are any
  * @param credentials null from a node of 0.1.0
  * @param holds null from a node before 0.5.0
+ * @param timeInDoubt null unless the log doubts the time
  */
 public record Status(
     String cluster,
@@ -34,7 +35,20 @@ public record Status(
     List<Host> hosts,
     @Nullable Absent absent,
     @Nullable Credentials credentials,
-    @Nullable Holds holds) {
+    @Nullable Holds holds,
+    @Nullable TimeInDoubt timeInDoubt) {
+
+  /**
+   * What the log knew of the time at most 10 s ago. A grant is held once its end has come by the
+   * latest of these, and revoked once it has come by the earliest.
+   *
+   * @param clocks what most log nodes' wall clocks read
+   * @param least the time that has surely passed, by what the nodes have measured
+   * @param most the same, if each outage was as long as it may have been
+   * @param heldEnds confirming the time revokes no more grants than this
+   */
+  public record TimeInDoubt(
+      @Time Instant clocks, @Time Instant least, @Time Instant most, long heldEnds) {}
 
   /**
    * The open holds, with the bars.

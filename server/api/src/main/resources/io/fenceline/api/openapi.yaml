@@ -1219,6 +1219,24 @@ paths:
                         number: { type: integer }
                   next: { $ref: "#/components/schemas/RecoveredPlace" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/time:
+    put:
+      operationId: confirmTime
+      summary: End a doubt about the time, which revokes the grants that are held at ends that have come
+      description: It gets 409 unless the log nodes' clocks are within a minute of the time that is given.
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [time]
+              properties:
+                time: { type: string, format: date-time, description: "The true time, from a source other than those clocks." }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:
     post:
       operationId: compact
@@ -1874,6 +1892,15 @@ components:
             stage: { enum: ["off", waiting, "on"], description: The log takes holds only when this is on. }
             open: { type: integer, description: The open holds and bars. }
             oldest: { type: string, format: date-time, description: When the oldest was placed. }
+        time_in_doubt:
+          type: object
+          description: Absent unless the log doubts the time. It then holds an end by the latest of these, and revokes it by the earliest.
+          required: [clocks, least, most, held_ends]
+          properties:
+            clocks: { type: string, format: date-time, description: "What most log nodes' wall clocks read, at most 10 s ago." }
+            least: { type: string, format: date-time, description: The time that had surely passed by then. }
+            most: { type: string, format: date-time, description: "The same, if each outage was as long as it may have been." }
+            held_ends: { type: integer, description: Confirming the time revokes no more grants than this. }
         credentials:
           type: object
           description: The tokens and certificates that have been seen in use, and have no end or are in trouble.

@@ -30,6 +30,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -266,6 +267,10 @@ class ApiTest extends OnThreeNodes {
     List.of("/v1/status", "/v1/registry").forEach(fresh::get);
     fresh.send("PUT", "/v1/declarations", "{'declared':[]}");
     fresh.post("/v1/compactions", "");
+    assertThat(fresh.send("PUT", "/v1/time", "{'time':'2020-01-01T00:00:00Z'}").status())
+        .isEqualTo(409);
+    assertThat(fresh.send("PUT", "/v1/time", "{'time':'" + Instant.now() + "'}").status())
+        .isEqualTo(200);
     fresh.post("/v1/tokens/renewal", "");
     fresh.get("/v1/credentials");
     String key =

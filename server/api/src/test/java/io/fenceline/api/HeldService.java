@@ -4,6 +4,7 @@ import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.receipt.Checkpoint;
@@ -118,6 +119,11 @@ final class HeldService implements Service {
 
   @Override
   public CompletableFuture<Void> addNode(String node, String address, String turn) {
+    return noLeader();
+  }
+
+  @Override
+  public CompletableFuture<Reply> confirmTime(long trueMicros) {
     return noLeader();
   }
 

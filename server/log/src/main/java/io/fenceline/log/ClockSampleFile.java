@@ -2,11 +2,9 @@ package io.fenceline.log;
 
 import io.fenceline.base.Clock;
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.LogClock;
 import io.fenceline.protocol.pb.SavedClockSamples;
-import io.fenceline.raft.time.Interval;
-import io.fenceline.raft.time.Stamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,11 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries the hosts' clock readings over a restart, since nodes that restart together can elect a
- * leader before any host has found them. It also carries the nodes' own, which shows a step that
- * came meanwhile. It is of use only within one boot, so it is never synced.
+ * leader before any host has found them. It also carries the log's time, so that the stop counts as
+ * measured. It is of use only within one boot, so it is never synced.
  */
 final class ClockSampleFile implements AutoCloseable {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final Logger LOG = LoggerFactory.getLogger(ClockSampleFile.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long PERIOD_MILLIS = 1_000;
@@ -61,12 +59,11 @@ final class ClockSampleFile implements AutoCloseable {
       SavedClockSamples saved = SavedClockSamples.parseFrom(Files.readAllBytes(file));
       // The file is never synced, so after a power cut it may be empty.
       if (saved.getBootId().equals(bootId) && saved.getBootNanos() <= clock.bootNanos()) {
-        if (saved.getVersion() != 1) {
+        if (saved.getVersion() > VERSION) {
           Ledger.checkVersion("the file", saved.getVersion(), VERSION);
         }
-        if (saved.hasNodes()) {
-          Stamp wall = new Stamp(saved.getNodesBootNanos(), Interval.of(saved.getNodes()));
-          hostClocks.keepOfNodes(new ClockJumps.Seen(wall, saved.getJumpMicros()));
+        if (saved.hasMeasured()) {
+          hostClocks.keep(new LogClock.Measured(saved.getMeasuredBootNanos(), saved.getMeasured()));
         }
         hostClocks.add(saved.getSamplesList(), saved.getBootNanos(), saved.getBootNanos());
       }
@@ -85,12 +82,9 @@ final class ClockSampleFile implements AutoCloseable {
             .setBootId(bootId)
             .setBootNanos(nowNanos)
             .addAllSamples(hostClocks.samples(nowNanos));
-    ClockJumps.Seen seen = hostClocks.ofNodes();
-    if (seen != null) {
-      saved
-          .setNodes(seen.wall().time().toMoment())
-          .setNodesBootNanos(seen.wall().bootNanos())
-          .setJumpMicros(seen.jumpMicros());
+    LogClock.Measured measured = hostClocks.measured();
+    if (measured != null) {
+      saved.setMeasured(measured.time()).setMeasuredBootNanos(measured.bootNanos());
     }
     try {
       Path next =

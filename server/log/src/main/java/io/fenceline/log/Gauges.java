@@ -55,6 +55,7 @@ final class Gauges {
     gauge(meters, "holds.open", () -> status.getOpenHolds());
     gauge(
         meters, "holds.oldest.placed.timestamp.seconds", () -> status.getOldestHoldMicros() / 1e6);
+    gauge(meters, "time.in.doubt", () -> status.hasDoubtedTime() ? 1 : 0);
     gauge(meters, "components", () -> hosts().mapToInt(HostStatus::getComponents).sum());
     gauge(meters, "hosts", () -> status.getHostsCount());
     gauge(meters, "hosts.expired", () -> count(HostStatus::getLeaseExpired));

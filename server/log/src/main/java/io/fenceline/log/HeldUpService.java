@@ -6,6 +6,7 @@ import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.receipt.Checkpoint;
@@ -93,6 +94,11 @@ record HeldUpService(ReplicatedLog.NodeView self) implements Service {
 
   @Override
   public CompletableFuture<Void> addNode(String node, String address, String turn) {
+    return refused();
+  }
+
+  @Override
+  public CompletableFuture<Reply> confirmTime(long trueMicros) {
     return refused();
   }
 

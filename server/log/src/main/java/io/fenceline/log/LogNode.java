@@ -111,14 +111,7 @@ public final class LogNode implements Service, AutoCloseable {
             options.onFatal().accept(cause);
           }
         };
-    RaftOptions raft =
-        options
-            .raft()
-            .withdrawn(this::withdrawn)
-            .onFatal(onFatal)
-            .earlierOffsetMicros(hostClocks::unjumpedOffsetMicros)
-            .unjumpedMicros(hostClocks::unjumpedMicros)
-            .build();
+    RaftOptions raft = options.raft().withdrawn(this::withdrawn).onFatal(onFatal).build();
     name = raft.name();
     MeterRegistry meters = options.meters();
     clock = raft.clock();
@@ -293,6 +286,11 @@ public final class LogNode implements Service, AutoCloseable {
     NodeStatus.Builder added = NodeStatus.newBuilder().setName(node).setAddress(address);
     return MemberCalls.add(() -> call(Call.newBuilder().setAddNode(added).setTurn(turn)))
         .thenAccept(LogNode::succeeded);
+  }
+
+  @Override
+  public CompletableFuture<Reply> confirmTime(long trueMicros) {
+    return call(Call.newBuilder().setConfirmTime(trueMicros));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.fenceline.log;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
+import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Tally;
@@ -86,4 +87,7 @@ public interface Service {
   CompletableFuture<Void> addNode(String node, String address, String turn);
 
   CompletableFuture<Void> removeNode(String node, String turn);
+
+  /** Ends a doubt about the time, unless the reply is a rejection. */
+  CompletableFuture<Reply> confirmTime(long trueMicros);
 }

@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import io.fenceline.base.CellValues;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.log.core.Committed;
-import io.fenceline.log.time.ClockJumps;
 import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockSample;
@@ -34,7 +33,6 @@ import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.time.Interval;
-import io.fenceline.raft.time.Stamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -671,7 +669,7 @@ class EndDatesTest extends OnOneNode {
   }
 
   @Test
-  void aJumpThatStandsForADayIsBelieved() {
+  void aJumpIsBelievedOnlyOnceItIsConfirmed() {
     Target other = OneNode.target("other", "diary", "labs");
     grant(item(LABS, 0, Duration.ofDays(20).toMillis()));
     grant(item(other, 0, Duration.ofDays(10).toMillis()));
@@ -679,25 +677,12 @@ class EndDatesTest extends OnOneNode {
     node.pass(1_000);
     node.revoke(other);
 
-    node.skip(Duration.ofHours(23));
+    node.skip(Duration.ofDays(3));
     assertThat(node.ledger.apps().liveGrants()).isOne();
-    node.skip(Duration.ofHours(2));
+    node.confirmTime(node.wallMicros());
     assertThat(node.ledger.apps().liveGrants()).isZero();
     assertThat(node.ledger.revokeCount()).as("each is revoked once").isEqualTo(2);
     assertThat(node.ledger.holds().count()).isZero();
-  }
-
-  @Test
-  void aNodeThatStartedAfterAJumpLearnsItFromTheLogAndCountsItOnce() {
-    long hour = 3_600_000_000L;
-    ClockJumps late = new ClockJumps();
-    assertThat(late.observe(new Stamp(0, new Interval(hour, hour)), hour)).isEqualTo(hour);
-    assertThat(late.observe(new Stamp(0, new Interval(0, 0)), hour)).isZero();
-
-    ClockJumps slow = new ClockJumps();
-    assertThat(slow.observe(new Stamp(0, new Interval(0, 0)), hour)).isEqualTo(hour);
-    assertThat(slow.observe(new Stamp(0, new Interval(0, hour)), hour)).isEqualTo(hour);
-    assertThat(slow.observe(new Stamp(0, new Interval(hour, hour)), hour)).isEqualTo(hour);
   }
 
   /** Applies the first entry of its ends, and returns a grant that is only announced. */

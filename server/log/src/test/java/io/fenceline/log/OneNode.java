@@ -38,13 +38,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -68,8 +66,6 @@ final class OneNode implements ReplicatedLog, Clock {
   boolean commits = true;
   boolean clockAtFault;
   long wallErrorMicros;
-  Supplier<OptionalLong> earliestOfAll = ReplicatedLog.super::earliestOfAllMicros;
-  LongSupplier latestUnjumped = () -> 0;
 
   /** As on a real node until it restarts: the time covers both readings of a clock that stepped. */
   boolean straddles;
@@ -229,6 +225,18 @@ final class OneNode implements ReplicatedLog, Clock {
     return reply;
   }
 
+  /** As an operator who says that this is the time. */
+  Reply confirmTime(long trueMicros) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    core.call(Call.newBuilder().setConfirmTime(trueMicros).build(), reply::complete);
+    pass(1_000);
+    return reply.resultNow();
+  }
+
+  boolean doubtsTheTime() {
+    return core.ownStatus().hasDoubtedTime();
+  }
+
   Answer ask(Request request) {
     CompletableFuture<Reply> reply = offer(request);
     pass(1);
@@ -358,13 +366,8 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   @Override
-  public OptionalLong earliestOfAllMicros() {
-    return earliestOfAll.get();
-  }
-
-  @Override
-  public long latestUnjumpedMicros() {
-    return latestUnjumped.getAsLong();
+  public void believeWallClock() {
+    errorAtStartMicros = wallErrorMicros;
   }
 
   @Override

@@ -292,7 +292,7 @@ class RecoveryTest {
     node.wallErrorMicros += 3_600_000_000L;
     node.pass(1_000);
 
-    assertThat(node.ledger.doubtedEnds().jumpMicros()).isPositive();
+    assertThat(node.doubtsTheTime()).isTrue();
     assertThat(node.ledger.revokeCount()).isZero();
   }
 

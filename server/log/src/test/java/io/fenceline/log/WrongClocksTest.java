@@ -1,22 +1,33 @@
 package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.protobuf.ByteString;
 import io.fenceline.base.CellValues;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Expiry;
+import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.LiftRequest;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.LogTime;
+import io.fenceline.protocol.pb.OrderedRequest;
+import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Request;
-import io.fenceline.raft.time.Interval;
-import io.fenceline.raft.time.Stamp;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.raft.Replica;
 import io.fenceline.receipt.HoldStep;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.OptionalLong;
-import java.util.function.LongSupplier;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WrongClocksTest extends OnOneNode {
   private static final long HOUR_MICROS = 3_600_000_000L;
 
+  private static final ByteString SECRET = ByteString.copyFrom(new byte[32]);
+
   private int takeOvers;
 
   @Test
@@ -35,7 +48,7 @@ class WrongClocksTest extends OnOneNode {
     grant(30 * 24, 0);
     node.straddles = true;
     step(40 * 24);
-    assertThat(node.ledger.doubtedEnds().jumpMicros()).isPositive();
+    assertThat(node.doubtsTheTime()).isTrue();
     assertThat(isHeld()).isTrue();
 
     node.skip(Duration.ofHours(25));
@@ -121,57 +134,62 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isOne();
   }
 
-  /** To the new node, this is the same as a log that has been off for two hours. */
   @Test
-  @KnownBug(name = "wrong-clocks-move-end-dates", failsWith = "revoked before its end")
   void clocksThatAreAllAheadFromTheStartEndNoGrantEarly() throws IOException {
-    grant(1, 0);
-    node.checkpoint(directory.resolve("rebooted"));
+    grant(100, 0);
+    reboot(200);
+    node.skip(Duration.ofDays(3));
 
-    try (OneNode rebooted = new OneNode(directory.resolve("rebooted"))) {
-      rebooted.continueAfter(node);
-      rebooted.wallErrorMicros = 2 * HOUR_MICROS;
-      rebooted.elect();
-      rebooted.pass(1_000);
-
-      assertThat(rebooted.ledger.revokeCount()).as("revoked before its end").isZero();
-    }
+    assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
+    assertThat(isHeld()).isTrue();
   }
 
+  /** To the new node, this is the same as an outage of one hour. */
   @Test
-  void aStepBackThatIsMendedWhileTheLogIsDownHoldsNoGrant() throws IOException {
-    node.skip(Duration.ofHours(100));
-    grant(120, 0);
-    step(-48);
-    node.checkpoint(directory.resolve("mended"));
+  @KnownBug(name = "wrong-clocks-move-end-dates", failsWith = "stopped after its end")
+  void clocksThatAreAllBehindAfterAnOutageLetNoGrantOutliveItsEnd() throws IOException {
+    grant(5, 0);
+    // The log was off for ten hours.
+    reboot(1);
 
-    try (OneNode mended = new OneNode(directory.resolve("mended"))) {
-      mended.continueAfter(node);
-      // Its boot clock starts from zero, so this is the right time.
-      mended.wallErrorMicros = 100 * HOUR_MICROS;
-      mended.elect();
-      mended.pass(1_000);
-
-      assertThat(mended.ledger.holds().count()).as("held under right clocks").isZero();
-    }
+    assertThat(node.ledger.cells().get(0)).as("stopped after its end").isNotZero();
   }
 
-  /** To the new node, this is the same as two hours off under clocks that are still behind. */
+  /** To the new node, this is the same as an outage under clocks that are still behind. */
   @Test
   @KnownBug(name = "mended-clocks-hold-valid-grants", failsWith = "held under right clocks")
-  void norDoesAShortOneThatIsMendedByAReboot() throws IOException {
+  void aStepBackThatIsMendedByARebootHoldsNoGrant() throws IOException {
     node.skip(Duration.ofHours(100));
     grant(101, 0);
     step(-2);
 
     reboot(100);
-    lead();
 
     assertThat(isHeld()).as("held under right clocks").isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-2, 100", "-48, 100", "10, 100"})
+  void aConfirmationLiftsWhatMendedClocksHaveHeld(int step, int trueHours) throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(101, 0);
+    if (step < 0) {
+      step(step);
+    } else {
+      reboot(100 + step);
+    }
+    reboot(trueHours);
+    assertThat(isHeld()).isTrue();
+
+    confirm();
+
+    assertThat(isHeld()).isFalse();
+    assertThat(node.ledger.revokeCount()).isZero();
+    node.skip(Duration.ofHours(1));
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
   @Test
-  @KnownBug(name = "mended-step-back-revives-ended-grants", failsWith = "stopped after its end")
   void anEndedGrantStaysStoppedIfTheClocksAreMendedAfterARestart() throws IOException {
     node.skip(Duration.ofHours(100));
     grant(101, 0);
@@ -189,18 +207,16 @@ class WrongClocksTest extends OnOneNode {
   }
 
   @Test
-  void aRebootNeitherEndsNorProlongsTheDayOfAStepBack() throws IOException {
+  void neitherARebootNorADayEndsTheDoubtOfAStepBack() throws IOException {
     node.skip(Duration.ofHours(100));
     grant(110, 0);
     step(-48);
 
     reboot(52 + 20);
-    lead();
     assertThat(isHeld()).isTrue();
-    node.skip(Duration.ofHours(3));
+    node.skip(Duration.ofHours(30));
     assertThat(isHeld()).isTrue();
-    node.skip(Duration.ofHours(2));
-    assertThat(isHeld()).isFalse();
+    assertThat(node.ledger.revokeCount()).isZero();
   }
 
   @Test
@@ -263,34 +279,24 @@ class WrongClocksTest extends OnOneNode {
     assertThat(isHeld()).isTrue();
   }
 
-  /** The clocks are then five hours before the log's last request. */
+  /** The clocks are then five hours before the log's last time. */
   @Test
   void aStepBackDuringARebootLetsNoGrantOutliveItsEnd() throws IOException {
     node.skip(Duration.ofHours(100));
     grant(101, 0);
 
     reboot(95);
-    lead();
     node.skip(Duration.ofHours(2));
 
     assertThat(node.ledger.cells().get(0)).as("stopped after its end").isNotZero();
   }
 
-  /** The step of five hours is less than the log's silence, so only a member can show it. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRebootedLeaderLearnsOfAStepBackFromAMember(boolean late) throws IOException {
+  /** The step of five hours is less than the outage, so only a member can show it. */
+  @Test
+  void aRebootedLeaderLearnsOfAStepBackFromAMember() throws IOException {
     grant(12, 0);
-    node.skip(Duration.ofHours(10));
-    LongSupplier member = asAMember();
     reboot(5);
-    if (late) {
-      node.earliestOfAll = OptionalLong::empty;
-      lead();
-      node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
-    }
-    node.latestUnjumped = member;
-    lead();
+    hearAMemberAt(10);
     node.skip(Duration.ofHours(1));
     assertThat(isHeld()).isFalse();
 
@@ -299,156 +305,136 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isZero();
     step(10);
     assertThat(node.ledger.revokeCount()).isOne();
-    assertThat(node.ledger.doubtedEnds().jumpMicros()).isZero();
+    assertThat(node.doubtsTheTime()).isFalse();
   }
 
   @Test
-  void aMembersStepBackIsInDoubtForOneDayAlthoughAnotherStaysAway() throws IOException {
-    grant(130, 0);
-    reboot(50);
-    node.earliestOfAll = OptionalLong::empty;
-    node.latestUnjumped = () -> node.wallMicros() + 90 * HOUR_MICROS;
-    lead();
-    assertThat(isHeld()).isTrue();
+  void oneSlowMemberCancelsNoStepBackAndNorDoesTheNextLeader() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(111, 0);
+    step(-2);
+    reboot(110);
+    hearAMemberAt(50);
+    assertThat(isHeld()).as("stopped after its end").isTrue();
 
-    node.skip(Duration.ofHours(25));
-
-    assertThat(isHeld()).isFalse();
+    restart(0, 110);
+    assertThat(isHeld()).as("under the next leader").isTrue();
     assertThat(node.ledger.revokeCount()).isZero();
   }
 
-  /** The log's last request and a member's last reading are both from the wrong time. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void theMendingOfAJumpAheadIsNoStepBackToARebootedLeader(boolean beforeTheReboot)
-      throws IOException {
+  @Test
+  void aMemberThatMeasuredTheOutageEndsTheDoubt() throws IOException {
+    grant(90, 0);
+    reboot(100);
+    assertThat(isHeld()).isTrue();
+
+    hearAMemberAt(100);
+
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.doubtsTheTime()).isFalse();
+  }
+
+  @Test
+  void aFollowerTellsItsLeaderOnlyOfTimeThatTheLogLacks() {
+    List<LogTime> told = new ArrayList<>();
+    node.peers =
+        (_, sent) -> {
+          PeerMessage message = assertDoesNotThrow(() -> PeerMessage.parseFrom(sent));
+          if (message.hasMeasured()) {
+            told.add(message.getMeasured());
+          }
+        };
+    node.pass(100);
+    node.core.following();
+    node.leader = "n2";
+    node.skip(Duration.ofHours(10));
+    assertThat(told).isEmpty();
+
+    // A leader that has rebooted commits an outage that it has not measured.
+    LogTime unmeasured =
+        node.ledger.time().last().toBuilder()
+            .setWallMicros(node.wallMicros())
+            .setMostMicros(node.wallMicros())
+            .build();
+    commit(LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setTime(unmeasured));
+    node.pass(100);
+
+    assertThat(told).singleElement().matches(time -> time.getLeastMicros() >= 10 * HOUR_MICROS);
+  }
+
+  @Test
+  void aConfirmationVoidsWhatMembersMeasuredBefore() {
+    node.skip(Duration.ofHours(100));
+    grant(101, 0);
+    LogTime before = node.ledger.time().last();
+    step(-50);
+    confirm();
+
+    hear(before.toBuilder().setLeastMicros(102 * HOUR_MICROS).build());
+
+    assertThat(node.doubtsTheTime()).isFalse();
+    assertThat(node.ledger.position()).isZero();
+  }
+
+  @Test
+  void afterAWholeRebootAnEndIsHeldUntilTheTimeIsConfirmed() throws IOException {
+    grant(90, 0);
+    reboot(100);
+    node.skip(Duration.ofHours(25));
+    assertThat(isHeld()).isTrue();
+    assertThat(node.core.ownStatus().getHeldEnds()).isOne();
+
+    for (long errorMicros : new long[] {-65_000_000, 65_000_000}) {
+      assertThat(node.confirmTime(node.wallMicros() + errorMicros).getRejection().getReason())
+          .startsWith("nothing was confirmed");
+    }
+    assertThat(node.ledger.revokeCount()).isZero();
+    confirm();
+
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.ledger.holds().count()).isZero();
+  }
+
+  /** Until it restarts, a node otherwise allows for what its clock read before. */
+  @Test
+  void aConfirmedStepAheadNeedsNoRestart() {
+    grant(5, 0);
+    node.straddles = true;
+    step(10);
+
+    confirm();
+
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  @Test
+  void theMendingOfAJumpAheadIsNoStepBackToARebootedLeader() throws IOException {
     grant(10, 0);
     step(5);
-    grant(10, 0);
-    LongSupplier member = asAMember();
-    if (beforeTheReboot) {
-      step(0);
-    }
+    step(0);
     reboot(0);
-    node.latestUnjumped = member;
-    lead();
 
     node.skip(Duration.ofHours(9));
 
     assertThat(node.ledger.position()).isZero();
   }
 
-  @Test
-  void aMemberThatWasAwayForOverADayTellsOfNoStepBack() throws IOException {
-    grant(31, 0);
-    LongSupplier member = asAMember();
-    reboot(-5);
-    node.standStill(Duration.ofHours(30));
-    node.latestUnjumped = member;
-    lead();
-
-    node.skip(Duration.ofHours(2));
-
-    assertThat(node.ledger.position()).isZero();
-  }
-
-  @Test
-  void theNextLeaderKeepsAJumpThatWasSeenBeforeASilence() throws IOException {
-    grant(30 * 24, 0);
-    step(40 * 24);
-    reboot(41 * 24);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-    reboot(42 * 24);
-    lead();
-
-    assertThat(node.ledger.doubtedEnds().jumpMicros()).isEqualTo(40 * 24 * HOUR_MICROS);
-    assertThat(node.ledger.revokeCount()).isZero();
-  }
-
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aStepBackHidesNoLaterStepAheadFromARebootedLeader(boolean heard) throws IOException {
-    node.skip(Duration.ofHours(100));
-    grant(105, 0);
-    step(-2);
-    reboot(110);
-    node.earliestOfAll = () -> heard ? OptionalLong.of(98 * HOUR_MICROS) : OptionalLong.empty();
-    lead();
+  @CsvSource({"960, 984", "-2, 110", "10, 9", "10, 3"})
+  void noStepsAndRebootsAddUpToARevoke(int step, int wallHours) throws IOException {
+    grant(2, 0);
+    step(step);
+    reboot(wallHours + 1);
+    reboot(wallHours);
+    restart(0, wallHours + 24);
+    restart(0, wallHours);
 
     assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
     assertThat(isHeld()).isTrue();
   }
 
   @Test
-  void aLongSilenceHidesNoStepBackAndDoesNotProlongItsDay() throws IOException {
-    node.skip(Duration.ofHours(100));
-    grant(111, 0);
-    step(-2);
-    reboot(110);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-    assertThat(isHeld()).isTrue();
-
-    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
-    node.pass(1_000);
-    assertThat(isHeld()).isTrue();
-    assertThat(node.ledger.doubtedEnds().jumpMicros()).isEqualTo(-2 * HOUR_MICROS);
-    node.skip(Duration.ofHours(13));
-    assertThat(node.ledger.doubtedEnds().jumpMicros()).isZero();
-  }
-
-  @Test
-  void aMemberThatRestartsDoesNotVouchForASilence() throws IOException {
-    grant(90, 0);
-    reboot(100);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-
-    assertThat(node.hostClocks.unjumpedOffsetMicros()).isEqualTo(100 * HOUR_MICROS);
-  }
-
-  @Test
-  void aSilenceStaysInDoubtAcrossARestartWithAStepAhead() throws IOException {
-    grant(30 * 24, 0);
-    reboot(40 * 24);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-
-    restart(0, 41 * 24);
-
-    assertThat(node.ledger.revokeCount()).isZero();
-  }
-
-  /** To the leader, this is the same as a jump that only the absent member saw. */
-  @Test
-  @KnownBug(name = "absent-member-puts-ends-off", failsWith = "revoked at its end")
-  void anEndDuringARebootIsRevokedAtOnceAlthoughAMemberIsAway() throws IOException {
-    grant(90, 0);
-    reboot(100);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-
-    assertThat(node.ledger.revokeCount()).as("revoked at its end").isOne();
-  }
-
-  @Test
-  void theNextLeaderAlsoEndsTheDoubtOfARebootOnceAllAgree() throws IOException {
-    grant(90, 0);
-    reboot(100);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-    restart(0, 100);
-    assertThat(isHeld()).isTrue();
-
-    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
-    node.skip(Duration.ofMinutes(1));
-
-    assertThat(node.ledger.revokeCount()).as("revoked once all agree").isOne();
-  }
-
-  @Test
-  void anEndDuringARestartIsRevokedAtOnceAlthoughAMemberIsAway() throws IOException {
+  void anEndDuringARestartIsRevokedAtOnce() throws IOException {
     grant(1, 0);
 
     restart(2, 0);
@@ -457,197 +443,142 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.position()).isOne();
   }
 
-  @Test
-  void aJumpThatOnlyAnAbsentMemberSawEndsNoGrantEarly() throws IOException {
-    grant(30 * 24, 0);
-    reboot(40 * 24);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-    assertThat(isHeld()).isTrue();
-
-    node.earliestOfAll = () -> OptionalLong.of(node.bootNanos() / 1_000);
-    node.pass(1_000);
-
-    assertHeldUntilTheClocksAreRightAndRevokedAfter(30 * 24);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anEndDuringARebootIsRevokedOnceAllAgreeOrADayHasPassed(boolean returns) throws IOException {
-    grant(90, 0);
-    reboot(100);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-    assertThat(isHeld()).isTrue();
-
-    if (returns) {
-      node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
-    }
-    node.skip(Duration.ofHours(returns ? 0 : 25));
-
-    assertThat(node.ledger.revokeCount()).isOne();
-    assertThat(node.ledger.doubtedEnds().jumpMicros()).isZero();
-  }
-
-  /** The right time is 0 throughout, and the clocks stay ahead of it. */
-  @ParameterizedTest
-  @CsvSource({"9, true", "9, false", "3, true", "3, false"})
-  void aStepBackLeavesTheRestOfASilenceInDoubt(int hoursAhead, boolean reboots) throws IOException {
-    grant(2, 0);
-    rebootWithAMemberAway(10);
-    if (reboots) {
-      rebootWithAMemberAway(hoursAhead);
-    } else {
-      step(hoursAhead);
-    }
-    assertThat(node.ledger.revokeCount()).as("while the member is away").isZero();
-
-    node.earliestOfAll = () -> OptionalLong.of(node.bootNanos() / 1_000);
-    node.pass(1_000);
-    assertThat(node.ledger.revokeCount()).as("once it is back").isZero();
-    reboot(hoursAhead);
-    lead();
-    assertThat(node.ledger.revokeCount()).as("once it has rebooted too").isZero();
-    assertThat(isHeld()).isTrue();
-  }
-
-  /** The silence was an outage, so the time was right until the step. */
+  /** The outage was real, so the time was right until the step. */
   @ParameterizedTest
   @CsvSource({"9, true", "9, false", "-5, true", "-5, false"})
-  void aSilenceHidesNoLaterStepBack(int wallHours, boolean reboots) throws IOException {
+  void anOutageHidesNoLaterStepBack(int wallHours, boolean reboots) throws IOException {
     grant(11, 0);
-    rebootWithAMemberAway(10);
+    reboot(10);
     if (reboots) {
-      rebootWithAMemberAway(wallHours);
+      reboot(wallHours);
     } else {
       step(wallHours);
     }
     assertThat(isHeld()).isFalse();
     node.skip(Duration.ofHours(1));
-    assertThat(isHeld()).as("stopped after its end").isTrue();
-
-    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
-    node.pass(1_000);
-    assertThat(isHeld()).isTrue();
-    assertThat(node.ledger.revokeCount()).isZero();
-    node.skip(Duration.ofHours(11 - wallHours));
-    assertThat(node.ledger.revokeCount()).isOne();
-  }
-
-  @Test
-  void oneSlowClockCancelsNoStepBack() throws IOException {
-    node.skip(Duration.ofHours(100));
-    grant(111, 0);
-    step(-2);
-    reboot(110);
-    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros() - 5 * HOUR_MICROS);
-    lead();
-    assertThat(isHeld()).as("stopped after its end").isTrue();
-
-    restart(0, 110);
-    assertThat(isHeld()).as("under the next leader").isTrue();
-    node.skip(Duration.ofHours(3));
-    assertThat(node.ledger.revokeCount()).isZero();
-    node.skip(Duration.ofHours(4));
-    assertThat(node.ledger.revokeCount()).isOne();
-  }
-
-  @Test
-  void aMemberThatRestartsStillVouchesForAStepThatALeaderOnlyGuessed() throws IOException {
-    grant(2, 0);
-    rebootWithAMemberAway(10);
-    HostClockSamples kept = new HostClockSamples();
-    var wall = new Interval(10 * HOUR_MICROS, 10 * HOUR_MICROS);
-    kept.keepOfNodes(new ClockJumps.Seen(new Stamp(0, wall), 9 * HOUR_MICROS));
-    takeOver(10, kept);
-    node.earliestOfAll = OptionalLong::empty;
-    lead();
-
-    restart(0, 10);
-    restart(0, 10);
-
-    assertThat(node.hostClocks.unjumpedOffsetMicros()).isEqualTo(HOUR_MICROS);
-    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
-    node.pass(1_000);
-    assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
-  }
-
-  /** The log's last request shows five hours of the step, and only the member knows of ten more. */
-  @Test
-  void theNextLeaderAlsoAsksTheMembersAboutAStepBack() throws IOException {
-    node.skip(Duration.ofHours(100));
-    grant(112, 0);
-    node.skip(Duration.ofHours(10));
-    LongSupplier member = asAMember();
-    rebootWithAMemberAway(95);
-    restart(0, 95);
-
-    node.latestUnjumped = member;
-    node.skip(Duration.ofHours(1));
-    assertThat(isHeld()).isFalse();
-    node.skip(Duration.ofHours(1));
 
     assertThat(isHeld()).as("stopped after its end").isTrue();
     assertThat(node.ledger.revokeCount()).isZero();
   }
 
-  /** To the leader, this is the same as an outage of ten hours and then a step back. */
   @Test
-  @KnownBug(name = "mended-guess-holds-valid-grants", failsWith = "held under right clocks")
-  void aSilenceThatARebootTakesBackHoldsNoGrant() throws IOException {
-    grant(5, 0);
-    LongSupplier member = asAMember();
-    rebootWithAMemberAway(10);
-
-    reboot(0);
-    node.latestUnjumped = member;
-    lead();
-
-    assertThat(isHeld()).as("held under right clocks").isFalse();
-  }
-
-  @Test
-  @KnownBug(name = "two-doubts-shorten-withdrawals-day", failsWith = "revoked within its day")
-  void aStepBackBesideASilenceShortensNoWithdrawalsDay() throws IOException {
+  void aStepBackBesideAnOutageShortensNoWithdrawalsDay() throws IOException {
     node.skip(Duration.ofHours(100));
     step(-10);
-    rebootWithAMemberAway(102);
+    reboot(102);
     withdraw();
-    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
-    node.pass(1_000);
 
     step(112);
-    node.skip(Duration.ofHours(15));
+    confirm();
+    node.skip(Duration.ofHours(23));
 
     assertThat(node.ledger.revokeCount()).as("revoked within its day").isZero();
+    node.skip(Duration.ofHours(2));
+    assertThat(node.ledger.revokeCount()).isOne();
   }
 
-  private void rebootWithAMemberAway(int wallHours) throws IOException {
-    reboot(wallHours);
-    node.earliestOfAll = OptionalLong::empty;
+  @Test
+  void aPatientsLimitOfHoldsTurnsNoDoubtIntoARevoke() {
+    grant(5, 0);
+    var other = OneNode.target(LABS.getPatient(), "other", "meds");
+    node.ask(OneNode.granting(other, 0));
+    Target[] all = Collections.nCopies(Limits.HOLDS_PER_PATIENT, other).toArray(Target[]::new);
+    assertThat(node.ask(HoldsTest.holding("case", all).build()).hasRejection()).isFalse();
+    node.pass(1_000);
+
+    step(10);
+
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(5);
+  }
+
+  @Test
+  void norDoesAGrantsLimitSinceItsLastHoldIsNeverLifted() {
+    grant(5, 0);
+    for (int i = 0; i < CellValues.MAX_HOLDS; i++) {
+      lift(node.ask(HoldsTest.holding("case", LABS).build()).getFirstPosition());
+    }
+    assertThat(node.ask(HoldsTest.holding("case", LABS).build()).hasRejection()).isTrue();
+
+    step(10);
+    long last = node.ledger.position();
+    step(0);
+
+    assertThat(isHeld()).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+    assertThat(lift(last).getRejection().getReason()).contains("no further hold");
+    node.skip(Duration.ofHours(5));
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(lift(last).hasRejection()).isFalse();
+    assertThat(isHeld()).isFalse();
+  }
+
+  /** The wall clocks read 100, and the earlier release had seen them jump by so many hours. */
+  @ParameterizedTest
+  @CsvSource({"10, 95", "-10, 105"})
+  void anUpgradeKeepsAnOpenDoubt(int jumpHours, int endsHours) throws IOException {
+    node.close();
+    node = new OneNode(directory.resolve("earlier"));
+    var founded = Founded.newBuilder().setCluster(1).setLeaseMillis(3_500);
+    commit(LogEntry.newBuilder().setVersion(7).setFound(founded.setSecret(SECRET)));
+    var granting = OrderedRequest.newBuilder().setRequest(granting(endsHours, 0));
+    commit(LogEntry.newBuilder().setVersion(7).setRequest(granting));
+    var jump = Expiry.newBuilder().setJumpMicros(jumpHours * HOUR_MICROS);
+    commit(LogEntry.newBuilder().setVersion(7).setExpiry(jump));
+    node.wallErrorMicros = 100 * HOUR_MICROS;
+
     lead();
+
+    assertThat(node.ledger.entryVersion()).isEqualTo(Ledger.FORMAT_VERSION);
+    assertThat(isHeld()).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+    step(100 - jumpHours);
+    assertThat(node.doubtsTheTime()).as("once the jump is taken back").isFalse();
   }
 
+  private void commit(LogEntry.Builder entry) {
+    var data = ByteBuffer.wrap(entry.build().toByteArray());
+    node.entries.add(new Replica.Entry(node.entries.size() + 1, data, null));
+    node.pass(1);
+  }
+
+  private Answer lift(long hold) {
+    return node.ask(
+        Request.newBuilder().setLift(LiftRequest.newBuilder().addHolds(hold).setRank(2)).build());
+  }
+
+  /** A long stop with a step leaves a doubt of a tenth of it, which only an operator ends. */
   private void assertHeldUntilTheClocksAreRightAndRevokedAfter(int hours) {
     assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
     assertThat(isHeld()).isTrue();
     step(0);
+    assertThat(node.ledger.revokeCount()).isZero();
+    confirm();
     assertThat(isHeld()).isFalse();
     assertThat(node.ledger.revokeCount()).isZero();
     node.skip(Duration.ofHours(hours));
     assertThat(node.ledger.revokeCount()).isOne();
   }
 
-  /** What this node would tell the one that takes over, if it stayed up and read no more clocks. */
-  private LongSupplier asAMember() {
-    HostClockSamples kept = node.hostClocks;
-    long bootNanos = node.bootNanos();
-    return () -> kept.unjumpedMicros(bootNanos + node.bootNanos());
+  private void confirm() {
+    assertThat(node.confirmTime(node.wallMicros()).getDone()).isTrue();
+    assertThat(node.doubtsTheTime()).isFalse();
+  }
+
+  private void hearAMemberAt(int hours) {
+    hear(node.ledger.time().last().toBuilder().setLeastMicros(hours * HOUR_MICROS).build());
+  }
+
+  private void hear(LogTime measured) {
+    node.core.received(
+        "n2",
+        PeerMessage.newBuilder().setVersion(Ledger.FORMAT_VERSION).setMeasured(measured).build());
+    node.pass(1_000);
   }
 
   /** A new node takes over the state. Its boot clock starts from zero, at this wall time. */
   private void reboot(int wallHours) throws IOException {
     takeOver(wallHours, new HostClockSamples());
+    lead();
   }
 
   private void takeOver(int wallHours, HostClockSamples kept) throws IOException {
@@ -660,7 +591,7 @@ class WrongClocksTest extends OnOneNode {
     node.wallErrorMicros = wallHours * HOUR_MICROS;
   }
 
-  /** The same within one boot, and with a member that does not return. */
+  /** The same within one boot. */
   private void restart(int hoursDown, int errorHours) throws IOException {
     Path file = directory.resolve("witnesses");
     try (var before = new ClockSampleFile(file, "boot", node.hostClocks, node)) {
@@ -673,7 +604,6 @@ class WrongClocksTest extends OnOneNode {
     }
     takeOver(errorHours, kept);
     node.standStill(sinceBoot);
-    node.earliestOfAll = OptionalLong::empty;
     lead();
   }
 
@@ -697,12 +627,16 @@ class WrongClocksTest extends OnOneNode {
   }
 
   private GrantState grant(int endsHours, int extendsHours) {
+    return node.ask(granting(endsHours, extendsHours)).getGrants(0);
+  }
+
+  private static Request granting(int endsHours, int extendsHours) {
     Request.Builder request = OneNode.granting(LABS, 0).toBuilder();
     request
         .getGrantBuilder()
         .getItemsBuilder(0)
         .setEndsMicros(endsHours * HOUR_MICROS)
         .setExtendsMicros(extendsHours * HOUR_MICROS);
-    return node.ask(request.build()).getGrants(0);
+    return request.build();
   }
 }

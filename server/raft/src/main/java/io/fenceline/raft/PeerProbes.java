@@ -39,11 +39,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other members for their clocks and their health, and keeps the latest answers. */
@@ -86,9 +84,7 @@ final class PeerProbes {
 
   private final LocalNode self;
   private final Clock clock;
-  private final Anchor anchor;
-  private final Anchor earliestInThisBoot;
-  private final LongUnaryOperator unjumpedMicros;
+  private volatile Anchor anchor;
   private final JRaftNode jraft;
   private final Peers peers;
   private final StartGate gate;
@@ -128,10 +124,7 @@ final class PeerProbes {
     this.readNanos = System.nanoTime() - RECENT_NANOS;
     this.self = self;
     this.clock = options.clock();
-    this.unjumpedMicros = options.unjumpedMicros();
     this.anchor = anchor(clock);
-    this.earliestInThisBoot =
-        new Anchor(Math.min(anchor.offsetMicros(), options.earlierOffsetMicros().getAsLong()));
     this.jraft = jraft;
     this.peers = peers;
     this.gate = gate;
@@ -310,9 +303,6 @@ final class PeerProbes {
         .setEarliestMicros(time.earliestMicros())
         .setLatestMicros(time.latestMicros())
         .setWallMicros(wallMicros)
-        .setEarlierByMicros(
-            time.earliestMicros() - earliestInThisBoot.read(bootNanos, wallMicros).earliestMicros())
-        .setUnjumpedMicros(unjumpedMicros.applyAsLong(bootNanos))
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
         .setMark(mark.sighting())
@@ -415,34 +405,8 @@ final class PeerProbes {
             : ClusterTime.now(nowNanos, new Interval(wallMicros, wallMicros), readings, members));
   }
 
-  OptionalLong earliestOfAllMicros() {
-    long nowNanos = clock.bootNanos();
-    long earliest = earliestInThisBoot.read(nowNanos, clock.wallMicros()).earliestMicros();
-    for (Member member : jraft.recentMembership().current()) {
-      LastReply answer = heard.get(member);
-      if (answer != null) {
-        // With no allowance for drift, by which an old answer would pass for a step.
-        long ageMicros = NANOSECONDS.toMicros(nowNanos - answer.reading().answeredNanos());
-        earliest =
-            Math.min(
-                earliest,
-                answer.reading().said().earliestMicros()
-                    - answer.probe().getEarlierByMicros()
-                    + ageMicros);
-      } else if (!member.equals(self.member())) {
-        return OptionalLong.empty();
-      }
-    }
-    return OptionalLong.of(earliest);
-  }
-
-  /** An answer is not brought up to date, so its age cannot pass for a step back. */
-  long latestUnjumpedMicros() {
-    return heard.values().stream()
-        .filter(this::isRecent)
-        .mapToLong(answer -> answer.probe().getUnjumpedMicros())
-        .max()
-        .orElse(0);
+  void believeWallClock() {
+    anchor = anchor(clock);
   }
 
   boolean isClockAtFault() {

@@ -41,7 +41,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -359,13 +358,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public OptionalLong earliestOfAllMicros() {
-    return probes.earliestOfAllMicros();
-  }
-
-  @Override
-  public long latestUnjumpedMicros() {
-    return probes.latestUnjumpedMicros();
+  public void believeWallClock() {
+    probes.believeWallClock();
   }
 
   @Override

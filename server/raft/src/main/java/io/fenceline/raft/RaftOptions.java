@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -47,9 +45,7 @@ public record RaftOptions(
     Duration snapshotInterval,
     long snapshotBytes,
     Predicate<String> withdrawn,
-    Consumer<Throwable> onFatal,
-    LongSupplier earlierOffsetMicros,
-    LongUnaryOperator unjumpedMicros) {
+    Consumer<Throwable> onFatal) {
 
   public RaftOptions {
     members = Map.copyOf(members);
@@ -96,8 +92,6 @@ public record RaftOptions(
     private long snapshotBytes = 256L << 20;
     private Predicate<String> withdrawn = id -> false;
     private Consumer<Throwable> onFatal = cause -> {};
-    private LongSupplier earlierOffsetMicros = () -> Long.MAX_VALUE;
-    private LongUnaryOperator unjumpedMicros = _ -> 0;
 
     private Builder(Path directory, Map<String, String> members, Credential credential) {
       this.directory = directory;
@@ -163,23 +157,6 @@ public record RaftOptions(
       return this;
     }
 
-    /**
-     * Wall time less boot time, as an earlier start in this boot knew it. It is read at the start.
-     */
-    public Builder earlierOffsetMicros(LongSupplier earlierOffsetMicros) {
-      this.earlierOffsetMicros = earlierOffsetMicros;
-      return this;
-    }
-
-    /**
-     * For a time on the boot clock, what most nodes' wall clocks would read had they not jumped, or
-     * 0 if this node cannot say. It must not block.
-     */
-    public Builder unjumpedMicros(LongUnaryOperator unjumpedMicros) {
-      this.unjumpedMicros = unjumpedMicros;
-      return this;
-    }
-
     public RaftOptions build() {
       return new RaftOptions(
           credential.name(),
@@ -197,9 +174,7 @@ public record RaftOptions(
           snapshotInterval,
           snapshotBytes,
           withdrawn,
-          onFatal,
-          earlierOffsetMicros,
-          unjumpedMicros);
+          onFatal);
     }
   }
 }

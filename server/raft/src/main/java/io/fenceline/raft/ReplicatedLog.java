@@ -3,7 +3,6 @@ package io.fenceline.raft;
 import io.fenceline.raft.time.Stamp;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -56,21 +55,8 @@ public interface ReplicatedLog extends AutoCloseable {
     return roughlyNow();
   }
 
-  /**
-   * The earliest time that any member allows, by its wall clock now or as that member knew it
-   * earlier in its boot. It is empty until each has answered once since this node's start.
-   */
-  default OptionalLong earliestOfAllMicros() {
-    return OptionalLong.of(roughlyNow().time().earliestMicros());
-  }
-
-  /**
-   * The latest time that another member has worked out from its last reading of most nodes' wall
-   * clocks, without a jump that it doubts. It is 0 if none has said.
-   */
-  default long latestUnjumpedMicros() {
-    return 0;
-  }
+  /** Has {@link #now} forget what this node's wall clock read before it stepped. */
+  default void believeWallClock() {}
 
   /** Whether the other nodes show that the rate of this node's clock is outside the allowance. */
   default boolean isClockAtFault() {

@@ -44,38 +44,6 @@ class FailoverTest {
   }
 
   @Test
-  void theOthersLearnWhatTimeARestartedMemberKnewBefore() throws Exception {
-    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
-      Node leader = cluster.leader();
-      Node node = cluster.others(leader).getFirst();
-      long dayMicros = 86_400_000_000L;
-      long nowMicros = Clock.system().wallMicros();
-      long offsetMicros = nowMicros - 2 * dayMicros - Clock.system().bootNanos() / 1_000;
-      node.stop();
-      node.settings = options -> options.earlierOffsetMicros(() -> offsetMicros);
-      node.start();
-
-      await()
-          .until(() -> leader.log.earliestOfAllMicros().orElse(nowMicros) < nowMicros - dayMicros);
-    }
-  }
-
-  @Test
-  void theOthersLearnOfAStepBackThatOneMemberNoticed() throws Exception {
-    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
-      Node leader = cluster.leader();
-      Node node = cluster.others(leader).getFirst();
-      long laterMicros = Clock.system().wallMicros() + 86_400_000_000L;
-      assertThat(leader.log.latestUnjumpedMicros()).isZero();
-      node.stop();
-      node.settings = options -> options.unjumpedMicros(_ -> laterMicros);
-      node.start();
-
-      await().until(() -> leader.log.latestUnjumpedMicros() == laterMicros);
-    }
-  }
-
-  @Test
   void aLeaderWhoseDiskStallsGivesUpTheLead() throws Exception {
     CompletableFuture<Void> released = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {

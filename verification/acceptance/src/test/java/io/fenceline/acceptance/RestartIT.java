@@ -1,5 +1,6 @@
 package io.fenceline.acceptance;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.harness.Wait;
@@ -56,6 +57,7 @@ class RestartIT extends OnSite {
     String away = Site.leader(client);
     site.kill(List.of(away));
     traffic.awaitProgress();
+    site.ok("time confirm " + Instant.now());
     for (String node : FOUNDERS) {
       if (!node.equals(away)) {
         site.ok("node compact " + node);

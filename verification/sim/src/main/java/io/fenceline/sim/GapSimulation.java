@@ -272,7 +272,7 @@ final class GapSimulation {
     Expiry.Builder ahead =
         Expiry.newBuilder()
             .setOrdered(now())
-            .setJumpMicros(jumpMicros)
+            .setInDoubt(true)
             .setPassedMicros(nowMicros + jumpMicros);
     apply(LogEntry.newBuilder().setExpiry(ahead));
     // No hold has a negative id.

@@ -60,6 +60,9 @@ public final class Simulator {
         GapSimulation gaps = new GapSimulation(seed, trace);
         gaps.run();
         tally.addAll(gaps.tally);
+        ClockSimulation clocks = new ClockSimulation(seed, trace);
+        clocks.run();
+        tally.addAll(clocks.tally);
         return Optional.empty();
       }
       Simulation simulation = new Simulation(seed, trace);

@@ -57,7 +57,9 @@ class SimulatorTest {
                 "recoveries",
                 "confirmed",
                 "patients whose numbers were freed",
-                "ends that were jumped over"))
+                "ends that were jumped over",
+                "times in doubt",
+                "times not in doubt"))
         .allMatch(what -> tally.count(what) > 100);
   }
 

@@ -38,12 +38,15 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Membership, the archive, backups and compaction. Each is logged with who asked for it. */
+/**
+ * Membership, the time, the archive, backups and compaction. Each is logged with who asked for it.
+ */
 public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryReader receipts) {
   private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
 
@@ -60,7 +63,25 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
         Endpoint.of("PUT /v1/archive", roles, RequestKind.ADMIN, this::setArchive),
         Endpoint.of("GET /v1/archive", roles, RequestKind.ADMIN, this::archive),
         Endpoint.of("POST /v1/backups?archive&to", roles, RequestKind.ADMIN, this::backUp),
+        Endpoint.of("PUT /v1/time", roles, RequestKind.ADMIN, this::confirmTime),
         Endpoint.of("POST /v1/compactions", roles, RequestKind.ADMIN, this::compact));
+  }
+
+  private Future<Reply> confirmTime(ApiCall call) {
+    return call.body()
+        .map(body ->
+            RequestReader.fields(body, List.of("time"))
+                .time("time")
+                .orElseThrow(() -> INVALID.because("give the true time, as 'time'")))
+        .compose(time ->
+            call.await(
+                    log.service().confirmTime(TimeUnit.MILLISECONDS.toMicros(time.toEpochMilli())))
+                .map(reply -> {
+                  if (reply.hasRejection()) {
+                    throw LogClient.refusal(reply.getRejection());
+                  }
+                  return done(call, "confirmed that the time is " + time);
+                }));
   }
 
   private Future<Reply> setArchive(ApiCall call) {

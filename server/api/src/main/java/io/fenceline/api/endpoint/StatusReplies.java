@@ -10,8 +10,11 @@ import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.HostStatus;
 import io.fenceline.protocol.pb.LaggardStatus;
+import io.fenceline.protocol.pb.LogTime;
 import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.receipt.Absent;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +42,20 @@ final class StatusReplies {
         status.getHostsList().stream().map(StatusReplies::host).toList(),
         absent,
         credentials.list(status.getNodesList().stream().map(NodeStatus::getName).toList()),
-        holds(status));
+        holds(status),
+        status.hasDoubtedTime() ? doubt(status.getDoubtedTime(), status.getHeldEnds()) : null);
+  }
+
+  private static Status.TimeInDoubt doubt(LogTime time, long heldEnds) {
+    return new Status.TimeInDoubt(
+        instant(time.getWallMicros()),
+        instant(time.getLeastMicros()),
+        instant(time.getMostMicros()),
+        heldEnds);
+  }
+
+  private static Instant instant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 
   private static Status.Holds holds(ClusterStatus status) {

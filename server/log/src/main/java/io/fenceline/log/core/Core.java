@@ -12,18 +12,13 @@ import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.Sealer;
-import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
-import io.fenceline.log.time.Jump;
-import io.fenceline.log.time.JumpAhead;
-import io.fenceline.log.time.StepBack;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.FromAgent;
-import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.PeerMessage;
@@ -31,9 +26,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.raft.ReplicatedLog;
-import io.fenceline.raft.time.Stamp;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -89,7 +82,7 @@ public final class Core {
   private final Calls calls;
   private final StageTimers stages;
   private final PeerVersions versions;
-  private final ClockJumps jumps = new ClockJumps();
+  private final Timekeeper time;
   private @Nullable Election election;
   private @Nullable Leader leader;
   private String knownLeader = "";
@@ -113,7 +106,7 @@ public final class Core {
     stages = new StageTimers(clock, setting.meters());
     lastChoresNanos = nowNanos;
     followersWaitUntilNanos = nowNanos;
-    Optional.ofNullable(setting.hostClocks().ofNodes()).ifPresent(jumps::resume);
+    time = new Timekeeper(setting, ledger);
   }
 
   public void apply(Committed entry) {
@@ -155,13 +148,12 @@ public final class Core {
   private void lead(long term) {
     LOG.info("{}: leading in term {}", setting.node(), term);
     election = null;
-    takeOverDoubts();
     leader =
         new Leader(
             term,
             log,
             setting.time(),
-            this::endTime,
+            time::endTime,
             setting.reader(),
             ledger,
             hosts,
@@ -169,6 +161,9 @@ public final class Core {
             fleet,
             new Reads(log, ledger, setting.thread()),
             clock.bootNanos());
+    // Requests go by the committed time, so any doubt comes before them.
+    time.beginTerm();
+    time.lead(leader::propose, clock.bootNanos());
     if (!ledger.founded()) {
       byte[] secret = new byte[32];
       setting.random().nextBytes(secret);
@@ -182,32 +177,6 @@ public final class Core {
               .setSecret(ByteString.copyFrom(secret))
               .build());
     }
-  }
-
-  private void takeOverDoubts() {
-    EndTime now = endTime();
-    jumps.date(StepBack.in(ledger.settings()), now.surelyMicros(), clock.bootNanos());
-    if (ledger.founded() && ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON) {
-      jumps.doubtSilence(
-          ledger.lastOrderedMicros(),
-          Math.max(setting.endTime().get().likelyMicros(), clock.wallMicros()),
-          clock.bootNanos());
-    }
-  }
-
-  /** Only while there is a leader, since a node that is alone has no clock but its own. */
-  private EndTime endTime() {
-    EndTime plain = setting.endTime().get();
-    Stamp wall = log.byWallClocks();
-    if (jumps.awaitsMembers()) {
-      jumps.heard(log.earliestOfAllMicros(), log.latestUnjumpedMicros(), wall);
-    }
-    Jump logged = JumpAhead.logged(ledger.doubtedEnds().jumpMicros(), ledger.settings());
-    EndTime adjusted = jumps.adjust(plain, wall, logged);
-    jumps.seen().ifPresent(setting.hostClocks()::keepOfNodes);
-    return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON
-        ? adjusted
-        : adjusted.withEndsAsOf(plain);
   }
 
   public void following() {
@@ -227,6 +196,9 @@ public final class Core {
   public void received(String node, PeerMessage sent) {
     PeerMessage message = versions.received(node, sent);
     fleet.received(node, message);
+    if (message.hasMeasured()) {
+      time.heard(message.getMeasured());
+    }
     if (message.hasReply()) {
       calls.complete(message.getReply().getId(), message.getReply());
     }
@@ -295,6 +267,9 @@ public final class Core {
       ledger.endDates().readAhead(clock.wallMicros());
     }
     if (leader != null) {
+      if (!ledger.time().isKnown()) {
+        time.lead(leader::propose, nowNanos);
+      }
       leader.step(nowNanos);
     }
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
@@ -302,8 +277,11 @@ public final class Core {
       if (election != null && versions.mayRaise(nowNanos - election.nanos())) {
         lead(election.term());
       }
-      if (!knownLeader.isEmpty()) {
-        var _ = endTime();
+      if (leader != null) {
+        time.lead(leader::propose, nowNanos);
+      } else if (!knownLeader.isEmpty()) {
+        time.follow(
+            own -> versions.send(knownLeader, PeerMessage.newBuilder().setMeasured(own)), nowNanos);
       }
       calls.expire(nowNanos);
     }
@@ -346,6 +324,9 @@ public final class Core {
     long nowNanos = clock.bootNanos();
     if (entry.hasFound() || entry.getRequest().getRequest().hasFleetUpgraded()) {
       fleet.refuseOutdated();
+    }
+    if (entry.getTime().getConfirmed()) {
+      log.believeWallClock();
     }
     if (entry.hasRenewals()
         && entry.getRenewals().getOverdueMicros() <= ledger.endDates().fedBeforeMicros()) {
@@ -390,6 +371,7 @@ public final class Core {
       case REMOVE_NODE ->
           whenDone(
               log.removeNode(call.getRemoveNode(), hasTurn(call, call.getRemoveNode())), reply);
+      case CONFIRM_TIME -> time.confirm(call.getConfirmTime(), leader::propose, reply);
       case KIND_NOT_SET ->
           reply.accept(Calls.rejected(Rejection.Kind.KIND_INVALID, "the call is of no known kind"));
     }

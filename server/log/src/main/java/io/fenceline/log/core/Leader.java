@@ -108,7 +108,7 @@ final class Leader {
             propose(
                 LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())), _ -> settled.run());
     this.expirer = new Expirer(ledger.endDates(), endTime, proposeExpiry);
-    this.endSettler = new EndSettler(ledger, endTime, proposeExpiry, this::ownRequest);
+    this.endSettler = new EndSettler(ledger.doubtedEnds(), endTime, proposeExpiry);
     this.appRevokes = new AppRevokes(ledger.endDates(), ledger.holds());
     this.withdrawals = new DueWithdrawals(ledger, endTime, this::ownRequest, nowNanos);
     this.holdsStarter = new HoldsStarter(ledger);
@@ -249,11 +249,10 @@ final class Leader {
     if (pacer.nanosOfRest(nowNanos) <= 0 && renewer.takeTurn(nowNanos)) {
       if (ledger.founded() && closed) {
         renewer.propose(0);
-        endSettler.step(nowNanos, false);
       } else if (ledger.founded()) {
         boolean gently = intake.isServingRevokes(nowNanos) && appRevokes.isEmpty();
         expirer.step(nowNanos, gently).ifPresent(renewer::propose);
-        endSettler.step(nowNanos, true);
+        endSettler.step(nowNanos);
       }
     }
     if (nowNanos - lastEvictionNanos >= EVICTION_SPACING_NANOS) {
@@ -298,7 +297,7 @@ final class Leader {
     }
   }
 
-  private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
+  void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry =
         builder.setVersion(Ledger.FORMAT_VERSION).setSettledIndex(ledger.appliedIndex()).build();
     boolean reads = ReadAhead.serves(entry);

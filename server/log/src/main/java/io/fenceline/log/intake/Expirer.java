@@ -80,7 +80,7 @@ public final class Expirer {
       propose.accept(
           Expiry.newBuilder()
               .setPassedMicros(now.passedMicros())
-              .setJumpMicros(now.jumpMicros())
+              .setInDoubt(now.inDoubt())
               .setGently(gently || calmNanos > HARMLESS_NANOS),
           () -> inFlight--);
     }

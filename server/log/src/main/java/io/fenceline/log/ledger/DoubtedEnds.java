@@ -19,9 +19,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ends that came after a jump of the wall clocks. Either the time before the jump or the time
- * after it is wrong, and nothing says which. So a grant is held once its end has come by one of
- * them, and is revoked once it has come by both. If the clocks go back first, the hold is lifted.
+ * The ends that came while the time was in doubt. A grant is held once its end may have come, and
+ * is revoked once it surely has. If it turns out not to have come, the hold is lifted.
  *
  * <p>Invariant: a live grant's end is stored either in {@link EndDates} or here.
  */
@@ -49,9 +48,9 @@ public final class DoubtedEnds {
     this.holds = holds;
   }
 
-  /** As the last leader to say so saw it. */
-  public long jumpMicros() {
-    return head.getJumpMicros();
+  /** With those whose grants have ended in another way since. */
+  public long count() {
+    return head.getDoubtedEnds();
   }
 
   public boolean isEmpty() {
@@ -64,20 +63,27 @@ public final class DoubtedEnds {
   }
 
   void apply(Expiry expiry) {
-    head.setJumpMicros(expiry.getJumpMicros());
+    if (!hasMeasuredTime()) {
+      head.setJumpMicros(expiry.getJumpMicros());
+    }
+    boolean inDoubt = expiry.getInDoubt() || expiry.getJumpMicros() != 0;
     if (expiry.hasSettling()) {
       settle(expiry.getSettling(), expiry.getOrdered());
-    } else if (expiry.getJumpMicros() == 0 || holds.holds().stage() != HoldsStage.HOLDS_STAGE_ON) {
+    } else if (!inDoubt || holds.holds().stage() != HoldsStage.HOLDS_STAGE_ON) {
       ends.expire(expiry);
     } else if (ends.hasAnnounced()) {
-      // Hosts were told of these before the jump, and of no others.
+      // Hosts were told of these before the doubt, and of no others.
       ends.expire(expiry.toBuilder().clearPassedMicros().build());
     } else if (ends.hasDue(expiry.getPassedMicros())) {
       hold(bearable(ends.due(expiry.getPassedMicros(), BATCH)), expiry.getOrdered());
     }
   }
 
-  /** A grant that has had all the holds that it can have is revoked instead. */
+  private boolean hasMeasuredTime() {
+    return RowsVersion.entries(head) >= LoggedTime.FIRST_ENTRY_VERSION;
+  }
+
+  /** A grant whose cell can show no hold waits without one. Older entries revoked it. */
   private void hold(List<Ending> due, Moment ordered) {
     Patients patients = new Patients(rows, targets(due));
     List<Ending> live =
@@ -94,7 +100,10 @@ public final class DoubtedEnds {
                 .setRequester(EndDates.REQUESTER)
                 .setRequested(ordered)
                 .setCaseReference(CASE)
-                .setReason("its end came after a jump of the clocks")
+                .setReason(
+                    hasMeasuredTime()
+                        ? "its end may have come, and the time is in doubt"
+                        : "its end came after a jump of the clocks")
                 .setRank(RANK)
                 .build(),
             ReadAhead.NONE,
@@ -104,6 +113,10 @@ public final class DoubtedEnds {
     } catch (Rejected _) {
       if (due.size() > 1) {
         hold(due.subList(0, due.size() / 2), ordered);
+      } else if (hasMeasuredTime()) {
+        ends.drop(due.getFirst());
+        rows.put(keyOf(due.getFirst()), due.getFirst().toBuilder().clearRow().build());
+        head.setDoubtedEnds(head.getDoubtedEnds() + 1);
       } else {
         ends.expire(Expiry.newBuilder().addAllEndings(due).setOrdered(ordered).build());
       }
@@ -113,7 +126,7 @@ public final class DoubtedEnds {
     for (int i = 0; i < live.size(); i++) {
       Ending held =
           live.get(i).toBuilder().clearRow().setHold(answer.getFirstPosition() + i).build();
-      rows.put(key(held.getEndsMicros(), held.getHold()), held);
+      rows.put(keyOf(held), held);
     }
     head.setDoubtedEnds(head.getDoubtedEnds() + live.size());
   }
@@ -122,6 +135,16 @@ public final class DoubtedEnds {
   private void settle(Settling times, Moment ordered) {
     List<Ending> due = bearable(due(times, BATCH));
     Patients patients = new Patients(rows, targets(due));
+    for (int i = 0; hasMeasuredTime() && i < due.size(); i++) {
+      Ending end = due.get(i);
+      boolean hasCome = end.getEndsMicros() <= times.getEndedMicros();
+      boolean needsLift = !hasCome || liveRow(end, patients.of(i)) == null;
+      if (end.getHold() == 0
+          || (needsLift && holds.cells().isHeldForGood(end.getTarget(), patients.of(i)))) {
+        settleWithoutHold(end, patients.of(i), hasCome, ordered);
+        return;
+      }
+    }
     List<Ending> ended =
         IntStream.range(0, due.size())
             .filter(i -> due.get(i).getEndsMicros() <= times.getEndedMicros())
@@ -142,6 +165,18 @@ public final class DoubtedEnds {
     close(due, LiftRequest.newBuilder().setReason("its end is no longer in doubt"), ordered);
   }
 
+  /** For an end that has no hold, or one that can never be lifted and so stays open. */
+  private void settleWithoutHold(Ending end, Patient patient, boolean hasCome, Moment ordered) {
+    rows.delete(keyOf(end));
+    head.setDoubtedEnds(head.getDoubtedEnds() - 1);
+    GrantRow grant = liveRow(end, patient);
+    if (grant != null && hasCome) {
+      ends.expire(Expiry.newBuilder().addEndings(end).setOrdered(ordered).build());
+    } else if (grant != null) {
+      ends.store(patient, grant, end.getTarget());
+    }
+  }
+
   private void close(List<Ending> held, LiftRequest.Builder request, Moment ordered) {
     request.setRequester(EndDates.REQUESTER).setRank(RANK).setRequested(ordered);
     if (request.getRevoke()) {
@@ -153,7 +188,7 @@ public final class DoubtedEnds {
     }
     for (Ending ending : held) {
       request.addHolds(ending.getHold());
-      rows.delete(key(ending.getEndsMicros(), ending.getHold()));
+      rows.delete(keyOf(ending));
     }
     head.setDoubtedEnds(head.getDoubtedEnds() - held.size());
     try {
@@ -193,6 +228,10 @@ public final class DoubtedEnds {
 
   private static List<Target> targets(List<Ending> endings) {
     return Lists.transform(endings, Ending::getTarget);
+  }
+
+  private static byte[] keyOf(Ending end) {
+    return key(end.getEndsMicros(), end.getHold() != 0 ? end.getHold() : -1L - end.getGrant());
   }
 
   private static byte[] key(long micros, long hold) {

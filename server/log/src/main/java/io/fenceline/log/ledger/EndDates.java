@@ -145,9 +145,9 @@ public final class EndDates {
     return endsMicros != 0 && endsMicros <= nowMicros;
   }
 
-  /** What has passed even if a jump of the clocks ahead is taken back. */
+  /** What has passed even if the wall clocks are as far ahead as they may be. */
   long surelyMicros(Moment ordered) {
-    long ahead = Math.max(0, epochs.head().getJumpMicros());
+    long ahead = LoggedTime.aheadMicros(epochs.head());
     return isWary()
         ? Math.min(
             ordered.getEarliestMicros(),

@@ -19,6 +19,7 @@ import io.fenceline.protocol.pb.Target;
 record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
   private static final int FIRST_VERSION_OF_IDLE_APPS = 6;
   private static final int FIRST_VERSION_OF_ENDED_GRANTS = 7;
+  static final int FIRST_VERSION_OF_LAST_HOLDS = 8;
 
   /**
    * Call once a revoke has fed the cell of a grant that an open hold covers. The change is only
@@ -40,7 +41,8 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
             epochs.cells().get(grant.getNumber()), epochs.head().getEarlierKeysCount());
   }
 
-  boolean canHold(Target target, Patient patient) {
+  /** With {@code mustHold}, one grant may take a last hold that is never lifted. */
+  boolean canHold(Target target, Patient patient, boolean mustHold) {
     if (target.getPatient().isEmpty()) {
       return epochs.apps().named(target.getApp()).stream()
           .allMatch(app -> app.liveGrants == 0 || canBeHeld(app.cell));
@@ -48,7 +50,22 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
     return epochs.find(patient, target).stream()
         .map(patient::get)
         .filter(epochs::isLive)
-        .allMatch(grant -> canBeHeld(epochs.cells().get(grant.getNumber())));
+        .map(grant -> epochs.cells().get(grant.getNumber()))
+        .allMatch(cell ->
+            canBeHeld(cell)
+                || (mustHold
+                    && CellValues.canBeHeldForGood(cell)
+                    && !CarriedCells.isCarried(cell, generation())));
+  }
+
+  /** Whether the target is one grant, which has had its last hold. */
+  boolean isHeldForGood(Target target, Patient patient) {
+    return RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_LAST_HOLDS
+        && !target.getScope().isEmpty()
+        && epochs.find(patient, target).stream()
+            .map(patient::get)
+            .filter(Epochs::hasNumber)
+            .anyMatch(grant -> CellValues.isHeldForGood(epochs.cells().get(grant.getNumber())));
   }
 
   /**

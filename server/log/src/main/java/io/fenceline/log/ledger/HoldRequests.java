@@ -163,16 +163,31 @@ record HoldRequests(
       String patient = targets.get(i).getPatient();
       if (!patient.isEmpty()
           && patients.of(i).holdCount() + added.count(patient) > Limits.HOLDS_PER_PATIENT
+          && !isOfDoubtedEnds(request)
           && !hasKeptPlace(request, patients.of(i))) {
         throw Grants.full(i, "a patient can have " + Limits.HOLDS_PER_PATIENT + " open holds");
       }
-      if (!cells.canHold(targets.get(i), patients.of(i))) {
+      boolean mustHold =
+          isOfDoubtedEnds(request)
+              || (takesLastHolds()
+                  && HoldStep.OF_CONNECTORS.contains(request.getCaseReference())
+                  && !targets.get(i).getScope().isEmpty());
+      if (!cells.canHold(targets.get(i), patients.of(i), mustHold)) {
         throw Grants.full(
             i,
             "a grant or an app can be held %d times between two revokes, and only until it has been revoked %d times; revoke it instead"
                 .formatted(CellValues.MAX_HOLDS, CellValues.MAX_COUNT_HELD));
       }
     }
+  }
+
+  /** No limit may turn a doubt into a revoke. */
+  private boolean isOfDoubtedEnds(HoldRequest request) {
+    return takesLastHolds() && request.getRequester().equals(EndDates.REQUESTER);
+  }
+
+  private boolean takesLastHolds() {
+    return RowsVersion.entries(cells.epochs().head()) >= HeldCells.FIRST_VERSION_OF_LAST_HOLDS;
   }
 
   /** A connector that cannot hold must revoke or leave a grant live, so no others crowd it out. */
@@ -209,6 +224,14 @@ record HoldRequests(
       ends.revokeAnnouncedBefore(targets, accepted);
     }
     Patients patients = new Patients(rows, targets);
+    for (int i = 0; i < open.size() && !request.getRevoke(); i++) {
+      if (cells.isHeldForGood(targets.get(i), patients.of(i))) {
+        throw new Rejected(
+            Rejection.Kind.KIND_INVALID,
+            "nothing was lifted, since the grant of hold %d can take no further hold; turn it into a revoke, and grant anew"
+                .formatted(open.get(i).getId()));
+      }
+    }
     for (int i = 0; i < open.size(); ) {
       String reference = open.get(i).getCaseReference();
       Revoked.Builder event = closing(request, accepted).setCaseReference(reference);

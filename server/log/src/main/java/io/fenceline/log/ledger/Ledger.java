@@ -50,7 +50,7 @@ public final class Ledger {
   public static final String MEMBER_TURN = "member-turn/";
 
   /** Of the log's entries and the messages between log nodes. Earlier entries still apply. */
-  public static final int FORMAT_VERSION = 7;
+  public static final int FORMAT_VERSION = 8;
 
   /**
    * How much is remembered.
@@ -109,6 +109,7 @@ public final class Ledger {
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Settings settings;
+  private final LoggedTime time;
   private final ConsentRecords consents;
 
   /** What the store holds, or null while its rows are of an older version. */
@@ -137,6 +138,7 @@ public final class Ledger {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
     }
     settings = new Settings(rows);
+    time = new LoggedTime(head, settings);
     consents = new ConsentRecords(rows, head);
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows, stamps);
@@ -264,6 +266,7 @@ public final class Ledger {
         migration.registryChanged();
       }
       case EXPIRY -> doubtedEnds.apply(entry.getExpiry());
+      case TIME -> time.apply(entry.getTime());
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
@@ -343,11 +346,6 @@ public final class Ledger {
         : calls.earlier(request) != null;
   }
 
-  /** A time that had passed when the last request was put in order. */
-  public long lastOrderedMicros() {
-    return head.getLastOrderedMicros();
-  }
-
   public List<Gap> gaps() {
     return gaps.all();
   }
@@ -401,6 +399,10 @@ public final class Ledger {
 
   public DoubtedEnds doubtedEnds() {
     return doubtedEnds;
+  }
+
+  public LoggedTime time() {
+    return time;
   }
 
   public Recoveries recoveries() {
@@ -511,6 +513,7 @@ public final class Ledger {
       head.setPosition(recent.position()).setCalledThrough(recent.position()).setRestoring(false);
       if (!recovered) {
         apps.endAllGrants();
+        time.forget();
         head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
       }
     } else if (entryVersion() >= FIRST_VERSION_OF_HOLDS) {

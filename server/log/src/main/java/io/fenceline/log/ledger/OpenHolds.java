@@ -127,7 +127,7 @@ public final class OpenHolds {
             .setPlacedByMicros(
                 Math.max(
                     accepted.getLatestMicros(),
-                    accepted.getEarliestMicros() - head.getJumpMicros()))
+                    accepted.getEarliestMicros() + LoggedTime.behindMicros(head)))
             .build()
         : hold;
   }

@@ -38,6 +38,12 @@ final class Settings {
     return view;
   }
 
+  void remove(String key) {
+    boolean had = values.remove(key) != null;
+    withdrawals.addAndGet(had && isWithdrawal(key) ? -1 : 0);
+    rows.delete(Rows.key(Rows.SETTING, key));
+  }
+
   /** An empty value removes the setting. */
   void set(SettingRequest setting, int entryVersion) throws Rejected {
     byte[] key = Rows.key(Rows.SETTING, setting.getKey());
@@ -45,9 +51,7 @@ final class Settings {
       return;
     }
     if (setting.getValue().isEmpty()) {
-      boolean had = values.remove(setting.getKey()) != null;
-      withdrawals.addAndGet(had && isWithdrawal(setting.getKey()) ? -1 : 0);
-      rows.delete(key);
+      remove(setting.getKey());
     } else if (values.containsKey(setting.getKey())
         || entryVersion >= FIRST_VERSION_WITHOUT_LIMIT
         || values.size() < Limits.SETTINGS) {

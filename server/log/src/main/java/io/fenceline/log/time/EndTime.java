@@ -1,5 +1,7 @@
 package io.fenceline.log.time;
 
+import com.google.common.primitives.Longs;
+import io.fenceline.protocol.pb.LogTime;
 import io.fenceline.protocol.pb.Settling;
 import java.util.concurrent.TimeUnit;
 
@@ -8,45 +10,46 @@ import java.util.concurrent.TimeUnit;
  *
  * @param passedMicros ends up to here have come, and are revoked
  * @param likelyMicros withholding a lease can be undone, so it goes by this
- * @param jump as {@link ClockJumps} gives it. If there is one, those ends are only held.
- * @param surelyMicros this has passed by the times both before and after the jump
+ * @param inDoubt whether those ends are only held, since they may not have come
+ * @param surelyMicros this has passed whichever time is right
+ * @param wallMicros what most nodes' wall clocks read; no hold of an earlier end is lifted
  */
-public record EndTime(long passedMicros, long likelyMicros, Jump jump, long surelyMicros) {
+public record EndTime(
+    long passedMicros, long likelyMicros, boolean inDoubt, long surelyMicros, long wallMicros) {
   /** A hold is not lifted for an end that is about to come anyway. */
   private static final long SOON_MICROS = TimeUnit.SECONDS.toMicros(5);
 
   public EndTime(long passedMicros, long likelyMicros) {
-    this(passedMicros, likelyMicros, Jump.NONE, passedMicros);
-  }
-
-  public long jumpMicros() {
-    return jump.micros();
+    this(passedMicros, likelyMicros, false, passedMicros, passedMicros);
   }
 
   /**
-   * Goes by the later of the times before and after the jump. After a jump ahead, this time may be
-   * either: a node allows for its old reading until it restarts, and hosts may not have jumped.
+   * An end is held by the latest time that may be right, and revoked by the earliest. This time may
+   * lag wall clocks that have stepped ahead, since a node allows for its old reading too.
    */
-  EndTime after(Jump doubted, long wallMicros) {
-    long micros = doubted.micros();
-    return micros > 0
-        ? new EndTime(
-            Math.max(passedMicros, wallMicros) + doubted.backMicros(),
-            likelyMicros + doubted.backMicros(),
-            doubted,
-            Math.min(passedMicros, wallMicros - micros))
-        : new EndTime(passedMicros - micros, likelyMicros - micros, doubted, passedMicros);
+  public EndTime within(LogTime time) {
+    if (!LogClock.isInDoubt(time)) {
+      return new EndTime(passedMicros, likelyMicros, false, surelyMicros, time.getWallMicros());
+    }
+    long behindMicros = Math.max(0, time.getMostMicros() - time.getWallMicros());
+    return new EndTime(
+        Math.max(passedMicros, time.getWallMicros()) + behindMicros,
+        likelyMicros + behindMicros,
+        true,
+        Math.min(passedMicros, time.getLeastMicros()),
+        time.getWallMicros());
   }
 
   /** For a log that cannot hold, and would revoke an end that is in doubt. */
   public EndTime withEndsAsOf(EndTime unadjusted) {
-    return new EndTime(unadjusted.passedMicros, unadjusted.likelyMicros, jump, surelyMicros);
+    return new EndTime(
+        unadjusted.passedMicros, unadjusted.likelyMicros, inDoubt, surelyMicros, wallMicros);
   }
 
   public Settling settling() {
     return Settling.newBuilder()
         .setEndedMicros(surelyMicros)
-        .setStandingMicros(Math.max(passedMicros, likelyMicros) + SOON_MICROS)
+        .setStandingMicros(Longs.max(passedMicros, likelyMicros, wallMicros) + SOON_MICROS)
         .build();
   }
 }

@@ -71,31 +71,15 @@ public final class HostClockSamples {
   private volatile Set<String> departed = Set.of();
   private Set<String> registered = Set.of();
   private final AtomicLong distrustEndsNanos = new AtomicLong(Long.MIN_VALUE);
-  private volatile ClockJumps.@Nullable Seen ofNodes;
+  private volatile LogClock.@Nullable Measured measured;
 
-  /** The last reading of the nodes' own clocks in this boot, for the next {@code Core}. */
-  public ClockJumps.@Nullable Seen ofNodes() {
-    return ofNodes;
+  /** The log's time as this node last measured it in this boot, for the next {@code Core}. */
+  public LogClock.@Nullable Measured measured() {
+    return measured;
   }
 
-  /** Wall time less boot time by that reading, without a jump ahead, or else the largest number. */
-  public long unjumpedOffsetMicros() {
-    ClockJumps.Seen seen = ofNodes;
-    return seen == null
-        ? Long.MAX_VALUE
-        : seen.wall().time().latestMicros()
-            - Math.max(0, seen.jumpMicros())
-            - seen.wall().bootNanos() / 1_000;
-  }
-
-  /** The time by that reading without its jump, or else 0. */
-  public long unjumpedMicros(long nowNanos) {
-    ClockJumps.Seen seen = ofNodes;
-    return seen == null ? 0 : seen.unjumpedMicros(nowNanos);
-  }
-
-  public void keepOfNodes(ClockJumps.Seen seen) {
-    ofNodes = seen;
+  public void keep(LogClock.Measured time) {
+    measured = time;
   }
 
   /**

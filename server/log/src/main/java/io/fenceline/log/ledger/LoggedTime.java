@@ -1,0 +1,81 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.LogTime;
+import java.util.Arrays;
+
+/** The time as the log last committed it. {@code LogClock} says how it advances. */
+public final class LoggedTime {
+  static final int FIRST_ENTRY_VERSION = 8;
+
+  /** Earlier entries kept a doubt's other parts in these settings. */
+  private static final String JUMP_AHEAD = "clock-jump-ahead";
+
+  private static final String STEP_BACK = "clock-step-back";
+
+  private final HeadRow.Builder head;
+  private final Settings settings;
+
+  LoggedTime(HeadRow.Builder head, Settings settings) {
+    this.head = head;
+    this.settings = settings;
+  }
+
+  public boolean isKnown() {
+    return head.hasTime();
+  }
+
+  /** Only once it {@link #isKnown}. */
+  public LogTime last() {
+    return head.getTime();
+  }
+
+  /** For a log that has none: the wall clocks' time, with any doubt that an earlier release had. */
+  public LogTime first(long wallMicros) {
+    long jump = head.getJumpMicros();
+    long[] ahead =
+        Arrays.stream((settings.view().getOrDefault(JUMP_AHEAD, "0 0") + " 0").split(" "))
+            .mapToLong(Long::parseLong)
+            .toArray();
+    long silence = jump > 0 && ahead[0] == jump ? ahead[1] : 0;
+    long back = jump > 0 ? ahead[2] : 0;
+    return LogTime.newBuilder()
+        .setWallMicros(wallMicros)
+        .setLeastMicros(wallMicros - jump)
+        .setMostMicros(back > 0 ? wallMicros + back : wallMicros - jump + silence)
+        .setTrustedMicros(wallMicros)
+        .build();
+  }
+
+  /** One that was on its way when an operator confirmed the time is dropped. */
+  void apply(LogTime time) {
+    if (!isKnown()) {
+      settings.remove(JUMP_AHEAD);
+      settings.remove(STEP_BACK);
+    } else if (!time.getConfirmed() && time.getTrustedMicros() != last().getTrustedMicros()) {
+      return;
+    }
+    head.clearJumpMicros().setTime(time.toBuilder().clearConfirmed());
+  }
+
+  /** A restore founds a new cluster with no live grant, so it starts from its own clocks. */
+  void forget() {
+    if (RowsVersion.entries(head) >= FIRST_ENTRY_VERSION) {
+      head.clearTime().clearJumpMicros();
+    }
+  }
+
+  /** How far the wall clocks may be ahead of the true time. */
+  static long aheadMicros(HeadRow.Builder head) {
+    LogTime time = head.getTime();
+    return Math.max(
+        0, head.hasTime() ? time.getWallMicros() - time.getLeastMicros() : head.getJumpMicros());
+  }
+
+  /** How far they may be behind it. */
+  static long behindMicros(HeadRow.Builder head) {
+    LogTime time = head.getTime();
+    return Math.max(
+        0, head.hasTime() ? time.getMostMicros() - time.getWallMicros() : -head.getJumpMicros());
+  }
+}

@@ -1,0 +1,115 @@
+package io.fenceline.log.time;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.protocol.pb.LogTime;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's time advances only by what was measured. A wall clock may be set to anything, and a
+ * boot clock starts again at each reboot, so neither alone says when a grant has ended.
+ *
+ * <p>Each node carries two bounds forward from the last committed time, by its own boot clock. Time
+ * that no node has measured adds only to the upper one. No time is believed for having stood long,
+ * or because all nodes agree on it. So if the time was right when it was last trusted, the lower
+ * bound is never over a minute ahead of it. verification/models/time.pml checks the rule.
+ */
+public final class LogClock {
+  /** A smaller difference is an ordinary correction. */
+  public static final long TOLERANCE_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  /** The times at one reading of this node's boot clock. */
+  public record Measured(long bootNanos, LogTime time) {}
+
+  private @Nullable Measured own;
+
+  /** The last committed time that it has taken over. */
+  private @Nullable LogTime adopted;
+
+  /** The highest lower bound that another member has told of. */
+  private LogTime told = LogTime.getDefaultInstance();
+
+  /** Takes what an earlier start in this boot had {@link #measured}. */
+  public LogClock(@Nullable Measured earlier) {
+    own = earlier;
+  }
+
+  public Optional<Measured> measured() {
+    return Optional.ofNullable(own);
+  }
+
+  public static boolean isInDoubt(LogTime time) {
+    return !isNear(time.getLeastMicros(), time.getWallMicros())
+        || !isNear(time.getMostMicros(), time.getWallMicros());
+  }
+
+  public static boolean isNear(long micros, long otherMicros) {
+    return Math.abs(micros - otherMicros) < TOLERANCE_MICROS;
+  }
+
+  /** A lower bound stays one, however late or often it comes. */
+  public void hear(LogTime ofMember) {
+    if (!isSameTrust(ofMember, told) || ofMember.getLeastMicros() > told.getLeastMicros()) {
+      told = ofMember;
+    }
+  }
+
+  /**
+   * The time now. Later readings go on from it only if the nodes agree on the wall time, and a
+   * follower's only if it rests on a measurement, since it may yet replay a later committed time.
+   */
+  public LogTime read(
+      long bootNanos, long wallMicros, boolean nodesAgree, LogTime logged, boolean leads) {
+    Measured from = own != null && isSameTrust(own.time(), logged) ? own : null;
+    long gap = wallMicros - logged.getWallMicros();
+    boolean isFresh = isNear(gap, 0);
+    long least = logged.getLeastMicros();
+    long most = logged.getMostMicros();
+    if (isFresh && (from == null || !logged.equals(adopted))) {
+      least += gap;
+      most += gap;
+      if (from != null) {
+        // An outage and a step back of the same length make an old time look fresh.
+        LogTime measured = advanced(from, bootNanos, wallMicros);
+        least = Math.max(least, measured.getLeastMicros());
+        most = leads ? Math.max(most, measured.getMostMicros()) : most;
+      } else if (leads) {
+        most = Math.max(most, wallMicros);
+      }
+    } else if (from != null) {
+      LogTime measured = advanced(from, bootNanos, wallMicros);
+      least = Math.max(least, measured.getLeastMicros());
+      most = Math.max(most, measured.getMostMicros());
+    } else {
+      most = Math.max(most + Math.max(0, gap), wallMicros);
+    }
+    least = isSameTrust(told, logged) ? Math.max(least, told.getLeastMicros()) : least;
+    LogTime now = at(logged, wallMicros, least, Math.max(most, least));
+    now = isInDoubt(now) ? now : at(logged, wallMicros, wallMicros, wallMicros);
+    if (nodesAgree && (leads || isFresh || from != null)) {
+      own = new Measured(bootNanos, now);
+      adopted = isFresh ? logged : adopted;
+    }
+    return now;
+  }
+
+  /** By the wall clocks if the boot clock bears them out, and otherwise at any allowed rate. */
+  private static LogTime advanced(Measured from, long bootNanos, long wallMicros) {
+    LogTime then = from.time();
+    long elapsed = TimeUnit.NANOSECONDS.toMicros(bootNanos - from.bootNanos());
+    long seen = wallMicros - then.getWallMicros();
+    boolean agree = isNear(seen, elapsed);
+    long least = agree ? seen : (long) (elapsed / LeaseTerms.FASTEST_RATE);
+    long most = agree ? seen : (long) Math.ceil(elapsed / LeaseTerms.SLOWEST_RATE);
+    return at(then, wallMicros, then.getLeastMicros() + least, then.getMostMicros() + most);
+  }
+
+  private static boolean isSameTrust(LogTime one, LogTime other) {
+    return one.getTrustedMicros() == other.getTrustedMicros();
+  }
+
+  private static LogTime at(LogTime trust, long wall, long least, long most) {
+    return trust.toBuilder().setWallMicros(wall).setLeastMicros(least).setMostMicros(most).build();
+  }
+}

@@ -36,3 +36,16 @@ A process whose line is stuck, as behind a full pipe, is killed if that line's t
 one that is paused in a line. The first fix had avoided that on purpose. In an outage, lines are withheld about a second
 sooner, and they are withheld while the guard is full. Each line under tickets costs a direct effect, and a queued one
 costs two. It costs a flush too. That was not timed.
+
+## The two cases that had been given up
+The plan was to withhold such lines. That would have brought back the two bugs for which they were given up, so each has a
+fix that keeps valid lines.
+
+- A line's permit names up to 8,192 tickets, which is half of what a guard can have open. Beyond that it stands for every
+  grant, so a printer that is stuck for seconds can be killed by a stranger's revoke. That stops work, and leaks nothing.
+- A closing guard passes no line unchecked. It waits for up to 10 s while appenders go on taking lines from their queues. A
+  queue that nobody works on, such as a `MemoryHandler`'s, has its lines withheld afterwards.
+
+`effectsQueuedLineOutlastsItsGuardOnlyIfItIsLive` demanded an unchecked line after the close, so
+`closingGuardWaitsWhileItsQueuedLinesAreBeingWritten` has replaced it. The former expected failure passes unchanged, in
+`HeldLinesIT`. The new one is an appender that gathers lines, which is a library's buffer like any other.

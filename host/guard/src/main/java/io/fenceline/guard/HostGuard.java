@@ -406,7 +406,7 @@ final class HostGuard implements Guard, QuickCheck {
   public void close() {
     OpenGuards.remove(this);
     if (!closed) {
-      QueuedLines.passLiveOnes(this);
+      QueuedLines.awaitWritten();
     }
     closed = true;
     signalWaiters();

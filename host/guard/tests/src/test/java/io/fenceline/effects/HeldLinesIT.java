@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
@@ -72,20 +74,78 @@ class HeldLinesIT extends OnCluster {
   }
 
   @Test
-  void effectsQueuedLineOutlastsItsGuardOnlyIfItIsLive() throws Exception {
+  void closingGuardWaitsWhileItsQueuedLinesAreBeingWritten() throws Exception {
     var bytes = new ByteArrayOutputStream();
-    var queue = new MemoryHandler(new StreamHandler(bytes, new SimpleFormatter()), 10, Level.OFF);
+    var first = new CountDownLatch(1);
+    var slow =
+        new StreamHandler(bytes, new SimpleFormatter()) {
+          @Override
+          public synchronized void publish(LogRecord line) {
+            super.publish(line);
+            first.countDown();
+            LockSupport.parkNanos(2_000_000);
+          }
+        };
+    var queue = new MemoryHandler(slow, 1_000, Level.OFF);
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(queue);
+    var writer = new Thread(queue::push);
+    try (Guard own = host.guard("closing")) {
+      own.run(ticket, permit -> logger.severe(SECRET));
+      own.run(othersTicket, permit -> IntStream.range(0, 500).forEach(i -> logger.severe("valid")));
+      revoke();
+      writer.start();
+      first.await();
+    }
+    writer.join();
+    queue.close();
+    String log = bytes.toString(UTF_8);
+    assertThat(log).doesNotContain(SECRET);
+    assertThat(log.lines().filter(line -> line.endsWith(" valid"))).hasSize(500);
+  }
+
+  @Test
+  void lineThatIsQueuedWhenItsGuardClosesDoesNotLandAfterTheReceipt() throws Exception {
+    var log = new ByteArrayOutputStream();
+    var queue = new MemoryHandler(new StreamHandler(log, new SimpleFormatter()), 10, Level.OFF);
     Logger logger = Logger.getAnonymousLogger();
     logger.setUseParentHandlers(false);
     logger.addHandler(queue);
     try (Guard own = host.guard("closing")) {
       own.run(ticket, permit -> logger.severe(SECRET));
-      own.run(othersTicket, permit -> logger.severe("valid"));
-      revoke();
     }
+    revoke();
+    log.reset();
     queue.push();
     queue.close();
-    assertThat(bytes.toString(UTF_8)).doesNotContain(SECRET).contains("valid");
+    assertThat(log.toString(UTF_8)).as("what the log gained").doesNotContain(SECRET);
+  }
+
+  @Test
+  void lineOfVeryManyTicketsIsOpenWorkOfEach() throws Exception {
+    var grants =
+        IntStream.range(0, 1_100).mapToObj(i -> Grant.of("each" + i, "app", "labs")).toList();
+    List<Ticket> tickets = new ArrayList<>(List.of(ticket));
+    FencelineClient.await(cluster.client().grantBatch(grants, true))
+        .tickets()
+        .forEach(each -> tickets.add(Ticket.parse(each)));
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setFilter(line -> {
+      try (Permit.Scope own = Permit.outside()) {
+        receipts.add(CompletableFuture.supplyAsync(this::revoke));
+        while (!guard.isKnownRevoked(ticket)) {
+          LockSupport.parkNanos(1_000_000);
+        }
+        LockSupport.parkNanos(500_000_000);
+        return false;
+      }
+    });
+    try (Permit.Scope unit = enterUnit(tickets)) {
+      logger.severe("valid");
+    }
+    assertThat(receipts.get(0).get().openWork()).hasSize(1);
   }
 
   @Test

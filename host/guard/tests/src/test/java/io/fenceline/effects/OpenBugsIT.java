@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.util.LRUMap;
 import io.fenceline.guard.Gate;
-import io.fenceline.guard.Guard;
 import io.fenceline.harness.KnownBug;
 import io.netty.util.concurrent.DefaultEventExecutor;
-import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -18,11 +16,11 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import java.util.logging.Logger;
-import java.util.logging.MemoryHandler;
-import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
 import org.apache.hc.core5.http.impl.io.SessionOutputBufferImpl;
 import org.junit.jupiter.api.Test;
@@ -75,21 +73,29 @@ class OpenBugsIT extends OnCluster {
   }
 
   @Test
-  @KnownBug(name = "log-line-lands-after-receipt", failsWith = "what the log gained")
-  void lineThatIsQueuedWhenItsGuardClosesDoesNotLandAfterTheReceipt() throws Exception {
-    var log = new ByteArrayOutputStream();
-    var queue = new MemoryHandler(new StreamHandler(log, new SimpleFormatter()), 10, Level.OFF);
+  @KnownBug(name = "log-line-lands-after-receipt", failsWith = "what the collector gained")
+  void lineThatAnAppenderGathersDoesNotLandAfterTheReceipt() throws Exception {
+    List<String> gathered = new ArrayList<>();
+    List<String> sent = new ArrayList<>();
+    var collector =
+        new StreamHandler() {
+          @Override
+          public synchronized void publish(LogRecord line) {
+            gathered.add(line.getMessage());
+          }
+
+          @Override
+          public synchronized void close() {
+            sent.addAll(gathered);
+          }
+        };
     Logger logger = Logger.getAnonymousLogger();
     logger.setUseParentHandlers(false);
-    logger.addHandler(queue);
-    try (Guard own = host.guard("closing")) {
-      own.run(ticket, permit -> logger.severe(SECRET));
-    }
+    logger.addHandler(collector);
+    guard.run(ticket, permit -> logger.severe(SECRET));
     revoke();
-    log.reset();
-    queue.push();
-    queue.close();
-    assertThat(log.toString(UTF_8)).as("what the log gained").doesNotContain(SECRET);
+    collector.close();
+    assertThat(sent).as("what the collector gained").doesNotContain(SECRET);
   }
 
   @Test

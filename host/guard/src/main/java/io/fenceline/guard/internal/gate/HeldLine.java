@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeldLine {
   private static final ThreadLocal<@Nullable HeldLine> CURRENT = new ThreadLocal<>();
 
+  /** Beyond it, a line's permit stands for every grant, so any revoke ends a stuck printer. */
+  private static final int MAX_TICKETS_SHOWN = Guard.MAX_OPEN_TICKETS / 2;
+
   /** The work that logged a line. */
   public record Author(Guard guard, List<Ticket> tickets) {}
 
@@ -24,13 +27,8 @@ public final class HeldLine {
 
   private HeldLine(Author author) {
     this.author = author;
-    if (author.tickets().size() > WriteGate.MAX_TICKETS_SHOWN) {
-      // Its permit would stand for every grant, so anyone's revoke would kill a slow printer.
-      objection = WriteGate.failedCheck(author.guard(), author.tickets());
-      return;
-    }
     try (Permit.Scope own = Permit.outside()) {
-      permit = WriteGate.beginBriefly(author.guard(), author.tickets());
+      permit = WriteGate.beginBriefly(author.guard(), author.tickets(), MAX_TICKETS_SHOWN);
     } catch (Refused why) {
       objection = why;
     } catch (IllegalStateException | IllegalArgumentException noDirectEffects) {

@@ -25,7 +25,7 @@ public final class WriteGate {
   private static final EffectOptions ONE_WRITE = EffectOptions.DEFAULT.withAbort(() -> {});
 
   /** A unit of work may have more tickets than a guard can have open. */
-  static final int MAX_TICKETS_SHOWN = 1_024;
+  private static final int MAX_TICKETS_SHOWN = 1_024;
 
   private enum Mode {
     OFF,
@@ -287,7 +287,11 @@ public final class WriteGate {
   }
 
   public static Permit beginBriefly(Guard guard, List<Ticket> tickets) throws Refused {
-    if (tickets.size() <= MAX_TICKETS_SHOWN) {
+    return beginBriefly(guard, tickets, MAX_TICKETS_SHOWN);
+  }
+
+  static Permit beginBriefly(Guard guard, List<Ticket> tickets, int mostShown) throws Refused {
+    if (tickets.size() <= mostShown) {
       return guard.begin(tickets, ONE_WRITE);
     }
     Permit permit = guard.beginForAll(ONE_WRITE);

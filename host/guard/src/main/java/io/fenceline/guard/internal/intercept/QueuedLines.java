@@ -4,7 +4,6 @@ import static io.fenceline.guard.internal.intercept.HookPoint.at;
 import static io.fenceline.guard.internal.intercept.LogHooks.beside;
 import static io.fenceline.guard.internal.intercept.LogHooks.held;
 
-import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.gate.HeldLine;
 import io.fenceline.guard.internal.gate.HeldLine.Author;
@@ -12,6 +11,8 @@ import io.fenceline.guard.internal.gate.LogLines;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.logging.LogRecord;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,12 @@ public final class QueuedLines {
       List.of(LOG4J + "impl/MutableLogEvent", LOG4J + "async/RingBufferLogEvent");
 
   private static final WeakIdentityMap<Author> AUTHORS = new WeakIdentityMap<>();
+
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** When an appender last took a line from a queue. */
+  private static volatile long lastTakenNanos = System.nanoTime() - IDLE_NANOS;
 
   private QueuedLines() {}
 
@@ -49,15 +56,18 @@ public final class QueuedLines {
         .toList();
   }
 
-  /** A program stops its logging last, and a closed guard could confirm no line. */
-  public static void passLiveOnes(Guard closing) {
-    if (AUTHORS.isEmpty() || !closing.hasLease()) {
-      return;
+  /**
+   * Waits while appenders are still working through their queues. A program stops its logging last,
+   * and a closed guard can confirm no line.
+   */
+  public static void awaitWritten() {
+    long start = System.nanoTime();
+    while (!AUTHORS.isEmpty()
+        && System.nanoTime() - lastTakenNanos < IDLE_NANOS
+        && System.nanoTime() - start < LONGEST_WAIT_NANOS
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(IDLE_NANOS / 10);
     }
-    AUTHORS.removeIf(author ->
-        author.guard().equals(closing)
-            && closing.findRevoked(author.tickets()).isEmpty()
-            && closing.findHeld(author.tickets()).isEmpty());
   }
 
   /** For a method whose first argument may be an event. */
@@ -65,6 +75,7 @@ public final class QueuedLines {
     Object event = arguments instanceof Object[] all && all.length > 0 ? all[0] : null;
     Author author = event == null ? null : AUTHORS.get(event);
     if (author != null && !author.tickets().equals(WriteGate.tickets())) {
+      lastTakenNanos = System.nanoTime();
       HeldLine.enter(author);
     } else {
       HeldLine.enter();

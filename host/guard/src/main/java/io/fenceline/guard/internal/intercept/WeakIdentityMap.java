@@ -5,7 +5,6 @@ import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +34,6 @@ final class WeakIdentityMap<V> {
 
   @Nullable V remove(Object key) {
     return values.isEmpty() ? null : values.remove(new Key(key, null));
-  }
-
-  void removeIf(Predicate<V> unwanted) {
-    values.values().removeIf(unwanted);
   }
 
   private Key storedKey(Object key) {

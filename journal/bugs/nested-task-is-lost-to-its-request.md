@@ -35,3 +35,8 @@ passes, and it alone covers `mapConcurrent`.
 ## Cost
 It was not timed. Such a task now needs its request's reader, as it does if the request gives it directly. A thread that
 a request starts to serve other patients must give each job a `Work.begin`, as the manual has said.
+
+## Since the rule of one work
+An effect on a thread that nobody follows is refused, and a transaction between no longer hides a task's effect. See
+[one-work](../one-work.md). The case of two plain tasks stays open, with `aPlainTaskThatWaitsForAnotherComesUnderTheRowsThatItHadRead`
+as its expected failure. Making every followed task a work of its giver should end it, and has not been tried.

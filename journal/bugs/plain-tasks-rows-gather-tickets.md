@@ -45,7 +45,6 @@ The tester also showed a loud change that the earlier fix had made, and that sta
 `@Async` method for each patient, which reads and saves. Those calls are now part of one work, as they are if the job makes
 them itself, so the second save fails. Give each patient a `Work.begin`.
 
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.
+## The last case
+A plain task's row inside an effect now fails if it would get a ticket that the effect does not name. The expected failure
+passes unchanged. See [one-work](../one-work.md).

@@ -42,3 +42,8 @@ Each hand-off makes two small objects, and each stage under a permit gets an ent
 A library's task in Guava's queue, such as a callback of a
 `ListenableFuture`, no longer borrows the work that started the worker. Its reads and writes are refused, as they are
 over an executor of the JDK's. A stage that takes the other's data from a field no longer gets its tickets by chance.
+
+## Since the rule of one work
+A stage that cannot leave now fails to save unless it states its tickets, and both works hear of what it reads. See
+[one-work](../one-work.md). What stays open is a stage that has no link to its giver: a library's, or one that the application
+has wrapped in a `HandOff`. `aStageThatTheApplicationHasWrappedItselfGainsNoTicketEither` is the expected failure now.

@@ -155,6 +155,12 @@ public interface Guard extends AutoCloseable {
   void requireLease() throws Refused;
 
   /**
+   * For a framework that must hear of every effect. The check runs before one begins on a thread
+   * that has no permit, and may throw. It replaces any earlier check.
+   */
+  default void beforeEachBareEffect(Runnable check) {}
+
+  /**
    * Throws unless there is a lease and all the tickets, of which there may be any number, are
    * current at this moment. It holds nothing open, so it covers only what stays in this process.
    */

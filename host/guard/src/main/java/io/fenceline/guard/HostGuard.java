@@ -65,6 +65,7 @@ final class HostGuard implements Guard, QuickCheck {
   private final AtomicBoolean hasExplainedWait = new AtomicBoolean();
   private final GuardThread guardThread;
   private volatile boolean closed;
+  private volatile Runnable beforeBareEffect = () -> {};
 
   HostGuard(GuardOptions options) throws IOException {
     enforcement = options.enforcement();
@@ -101,6 +102,7 @@ final class HostGuard implements Guard, QuickCheck {
   @Override
   public <T extends @Nullable Object, X extends Exception> T call(
       List<Ticket> tickets, EffectOptions options, Call<T, X> effect) throws Refused, X {
+    checkIfBare();
     OpenEffect permit;
     try {
       permit = open(fix(tickets), options);
@@ -113,9 +115,21 @@ final class HostGuard implements Guard, QuickCheck {
 
   @Override
   public Permit begin(List<Ticket> tickets, EffectOptions options) throws Refused {
+    checkIfBare();
     OpenEffect permit = open(fix(tickets), options);
     permit.coverThread();
     return permit;
+  }
+
+  @Override
+  public void beforeEachBareEffect(Runnable check) {
+    beforeBareEffect = check;
+  }
+
+  private void checkIfBare() {
+    if (Permit.current() == null) {
+      beforeBareEffect.run();
+    }
   }
 
   private static List<Ticket> fix(List<Ticket> tickets) {

@@ -41,4 +41,7 @@ public interface TaskGiver {
    * @param bare the permit that the task was given under, or null if it enters work by itself
    */
   Permit.Scope takeThread(@Nullable Permit bare);
+
+  /** The task stays in whatever work this thread has, until the scope is closed. */
+  Permit.Scope shareThread();
 }

@@ -78,7 +78,9 @@ public final class FencelineAutoConfiguration {
   Reads fencelineReads(Guard guard) {
     ResultHolder.followWith(EarlyResults::new);
     CountingReader.followWith(() -> new BatchReader(guard));
-    return new Reads(guard);
+    var reads = new Reads(guard);
+    guard.beforeEachBareEffect(new BareEffects(reads));
+    return reads;
   }
 
   @Bean

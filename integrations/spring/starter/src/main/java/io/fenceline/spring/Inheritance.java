@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.spi.Integration;
 import io.fenceline.guard.spi.Observing;
 import io.fenceline.jdbc.TicketScope.Addition;
 import io.fenceline.spring.Principal.Kind;
@@ -160,7 +161,7 @@ final class Inheritance {
    * @param own sources that have no other tickets than these are passed over
    */
   private @Nullable List<Ticket> inherit(List<Ticket> has, List<Ticket> own) {
-    if (principal.kind() == Kind.BATCH) {
+    if (principal.kind() == Kind.BATCH || Visit.isMixedHere()) {
       return null;
     }
     List<Ticket> known = union(has, withoutReaders(principal.input()));
@@ -178,7 +179,18 @@ final class Inheritance {
     if (hasGuess(guess -> !all.containsAll(guess))) {
       return null;
     }
-    return union(known, withoutReaders(ofPermit()));
+    List<Ticket> found = union(known, withoutReaders(ofPermit()));
+    return isBeyondItsEffect(found, union(has, own)) ? null : found;
+  }
+
+  /** A task that is no work has no job, so an effect's data has just the tickets that it names. */
+  private boolean isBeyondItsEffect(List<Ticket> found, List<Ticket> own) {
+    Permit effect = Permit.current();
+    return giver != null
+        && (work == null || work.isStandaloneTransaction())
+        && effect != null
+        && Work.isInEffect()
+        && !Set.copyOf(union(own, Integration.namedTickets(effect))).containsAll(found);
   }
 
   /** They are taken once and before the giver is asked, since its tasks may still add to both. */

@@ -94,8 +94,20 @@ record Submitter(Guard guard, Work whole, Work work, @Nullable Set<Ticket> limit
 
   @Override
   public Permit.Scope takeThread(@Nullable Permit bare) {
-    return bare == null
-        ? Work.unheard()
-        : Work.ofTask(guard, work, bare, true).limitedTo(limit).enterUntilEnd();
+    Permit.Scope noVisit = Visit.enter(null);
+    Permit.Scope own =
+        bare == null
+            ? Work.unheard()
+            : Work.ofTask(guard, work, bare, true).limitedTo(limit).enterUntilEnd();
+    return () -> {
+      try (noVisit) {
+        own.close();
+      }
+    };
+  }
+
+  @Override
+  public Permit.Scope shareThread() {
+    return Visit.begin(work);
   }
 }

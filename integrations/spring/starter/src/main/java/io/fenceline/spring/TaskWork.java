@@ -120,10 +120,14 @@ final class TaskWork implements BeanPostProcessor {
     Runnable held = Work.isInEffect() && !isFuture ? HandOff.runnable(task) : task;
     Runnable atEnd = submitter == null ? TaskOwner.UNAWAITED : submitter.taskGiven();
     var limit = submitter == null ? null : Submitter.limitOnThisThread();
+    Visit visit = Visit.current();
     Runnable once =
         () -> {
-          try (Permit.Scope work =
-              Work.ofTask(guard.get(), submitter, permit, true).limitedTo(limit).enterUntilEnd()) {
+          try (Permit.Scope shared = Visit.enter(visit);
+              Permit.Scope work =
+                  Work.ofTask(guard.get(), submitter, permit, true)
+                      .limitedTo(limit)
+                      .enterUntilEnd()) {
             held.run();
           } catch (RuntimeException failure) {
             if (submitter != null) {

@@ -330,6 +330,7 @@ public final class Work {
   static @Nullable Object proceedOutside(MethodInvocation call) throws Throwable {
     try (Permit.Scope noWork = unheard();
         Permit.Scope noGiver = TaskGiver.leave();
+        Permit.Scope noVisit = Visit.enter(null);
         Permit.Scope noPermit = Permit.outside()) {
       return call.proceed();
     }
@@ -444,7 +445,7 @@ public final class Work {
     if (now.kind() == Kind.READER && !now.readers().isEmpty()) {
       check(now.readers());
     }
-    holdings.addRead(row);
+    Visit.read(this, row);
   }
 
   /**
@@ -695,6 +696,11 @@ public final class Work {
     return equals(other) || (outer != null && outer.isWithin(other));
   }
 
+  /** The outermost work that is given all that this one reads. */
+  Work lastReportedTo() {
+    return reportsBack && outer != null ? outer.lastReportedTo() : this;
+  }
+
   Work outermost() {
     return outer == null ? this : outer.outermost();
   }
@@ -805,6 +811,11 @@ public final class Work {
   private void noteEffect(Permit effect) {
     if (!(effect instanceof UnitOfWork) && equals(CURRENT.get())) {
       holdings.addEffect(effect, role != Role.RECURRING);
+      Visit.effectBegan(this, effect);
+      Work receiver = unit == null ? null : lastReportedTo().behind;
+      if (receiver != null) {
+        receiver.holdings.addEffect(effect, false);
+      }
     }
   }
 

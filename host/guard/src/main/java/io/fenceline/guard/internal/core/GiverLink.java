@@ -80,8 +80,13 @@ public final class GiverLink {
    */
   public <T extends @Nullable Object, X extends Exception> T run(
       boolean isGivenValue, Task<T, X> task) throws X {
-    if (giver == null || !mayLeave() || !giver.mayTakeThread(isGivenValue)) {
+    if (giver == null) {
       return this.<T, X>report(task);
+    }
+    if (!mayLeave() || !giver.mayTakeThread(isGivenValue)) {
+      try (Permit.Scope shared = giver.shareThread()) {
+        return this.<T, X>report(task);
+      }
     }
     try (Permit.Scope alone = NestedPermit.outside();
         Permit.Scope work = giver.takeThread(bare)) {

@@ -9,6 +9,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.HandOff;
+import io.fenceline.spring.LibraryJob;
 import io.fenceline.spring.Work;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -249,7 +250,7 @@ class Pool {
 
   private String tryUnder(Ticket ticket, Runnable read) throws Refused {
     try {
-      guard.run(ticket, permit -> read.run());
+      LibraryJob.run(guard, ticket, read);
       return "read";
     } catch (RuntimeException failure) {
       return String.valueOf(failure.getMessage()).contains("Work.begin") ? "refused" : "" + failure;

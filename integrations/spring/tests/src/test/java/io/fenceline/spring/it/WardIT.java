@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -487,10 +488,25 @@ class WardIT {
     assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT3), "way=" + way + "&inEffect=false");
   }
 
+  @ParameterizedTest
+  @CsvSource({"failure, true", "failure, false", "constant, true", "handed-on, true"})
+  void aStageThatCannotLeaveAnothersWorkSavesNoRowByGuess(String way, boolean inEffect)
+      throws Exception {
+    Patient bob = queueTwoSaves(site.app(Boot.BOOT4), "way=" + way + "&inEffect=" + inEffect);
+    assertThat(site.postgres.number("SELECT count(*) FROM person WHERE id = '" + bob.id() + "'"))
+        .as("rows with a guessed ticket")
+        .isZero();
+  }
+
+  @Test
+  void suchAStageSavesARowThatStatesItsTickets() throws Exception {
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=stated&inEffect=true");
+  }
+
   @Test
   @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
-  void norDoesOneThatIsGivenItsOwnRequestsFailure() throws Exception {
-    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=failure&inEffect=true");
+  void aStageThatTheApplicationHasWrappedItselfGainsNoTicketEither() throws Exception {
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=wrapped&inEffect=true");
   }
 
   @ParameterizedTest
@@ -507,6 +523,14 @@ class WardIT {
   }
 
   private static void assertEachQueuedRowHasItsOwnTicket(App app, String how) throws Exception {
+    Patient bob = queueTwoSaves(app, how);
+    assertThat(site.carries("person", bob.id(), bob.ticket()))
+        .as("the later row's tickets: " + how)
+        .isTrue();
+  }
+
+  /** Returns the later patient. */
+  private static Patient queueTwoSaves(App app, String how) throws Exception {
     Patient ann = site.patient();
     Patient bob = site.patient();
     for (Patient each : List.of(ann, bob)) {
@@ -517,9 +541,7 @@ class WardIT {
     site.open(ann.id());
     app.awaitSaid("done " + bob.id());
     assertThat(site.carries("person", ann.id(), ann.ticket())).as(how).isTrue();
-    assertThat(site.carries("person", bob.id(), bob.ticket()))
-        .as("the later row's tickets: " + how)
-        .isTrue();
+    return bob;
   }
 
   @Test
@@ -542,6 +564,7 @@ class WardIT {
         "stream",
         "task-spring",
         "task-async",
+        "task-transaction",
         "stream-spring",
         "stream-async",
         "stream-plain",
@@ -556,10 +579,45 @@ class WardIT {
     assertStopsWithItsTicket(way);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tomcat", "limited"})
+  void anEffectOnAnExecutorThatTheGuardDoesNotFollowIsRefused(String way) throws Exception {
+    Patient ann = site.patient();
+    String path = "/fetch-unfollowed?way=" + way + "&ticket=" + ann.ticket();
+    assertThat(site.app(Boot.BOOT3).get(path, site.reader(ann, "viewer")).body())
+        .contains("Work.begin")
+        .doesNotContain("secret");
+  }
+
   @Test
-  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the late response")
-  void orOnAnExecutorThatTheGuardDoesNotFollow() throws Exception {
-    assertStopsWithItsTicket("tomcat");
+  void aRequestHearsOfATaskThatIsBothRunnableAndCallable() throws Exception {
+    assertIsHeardOf("both");
+  }
+
+  @Test
+  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the request's tickets")
+  void andOfAnAsyncMethodThatAnUnfollowedTaskCalls() throws Exception {
+    assertIsHeardOf("async");
+  }
+
+  private static void assertIsHeardOf(String way) throws Exception {
+    Patient ann = site.patient();
+    String path = "/fetch-unfollowed?way=" + way + "&ticket=" + ann.ticket();
+    String body = site.app(Boot.BOOT3).get(path, site.reader(ann, "viewer")).body();
+    assertThat(body).startsWith("secret");
+    assertThat(body).as("the request's tickets").contains(ann.ticket().toString());
+  }
+
+  @Test
+  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the outer task's tickets")
+  void aPlainTaskThatWaitsForAnotherComesUnderTheRowsThatItHadRead() throws Exception {
+    Patient ann = person();
+    String path = "/find-further-away?twice=true&id=" + ann.id();
+    String body = site.app(Boot.BOOT4).get(path, site.reader(ann, "viewer")).body();
+    assertThat(body.lines().toList().get(1)).contains(ann.ticket().toString());
+    assertThat(body.lines().toList().get(0))
+        .as("the outer task's tickets")
+        .contains(ann.ticket().toString());
   }
 
   @Test
@@ -618,7 +676,6 @@ class WardIT {
   }
 
   @Test
-  @KnownBug(name = "plain-tasks-rows-gather-tickets", failsWith = "a save under another's ticket")
   void norDoesANewRowIfItsRequestHasReadJustOneOtherPatient() throws Exception {
     String path =
         "/summaries?way=request&reader=&ids=%s&tickets=%s"

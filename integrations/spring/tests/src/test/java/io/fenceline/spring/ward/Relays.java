@@ -8,6 +8,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.sink.HandOff;
 import io.fenceline.spring.Work;
 import io.fenceline.spring.ward.Rows.Person;
 import jakarta.persistence.EntityManager;
@@ -34,6 +35,7 @@ import org.apache.tomcat.util.threads.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.stereotype.Component;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -70,7 +72,7 @@ class Relays {
   synchronized void saveInTurn(String id) throws Refused {
     guard.run(
         Work.current().tickets().get(0),
-        permit -> tail = tail.thenRunAsync(() -> save(id), executor));
+        permit -> tail = tail.thenRunAsync(() -> save(id, List.of()), executor));
   }
 
   @PostMapping("/save-in-queue")
@@ -83,10 +85,11 @@ class Relays {
   }
 
   private void enqueue(String queue, String way, String id) {
+    List<Ticket> own = Work.current().tickets();
     Runnable task =
         () -> {
           Ward.say("work with " + Work.current().tickets());
-          save(id);
+          save(id, way.equals("stated") ? own : List.of());
         };
     if (way.equals("guava")) {
       queues
@@ -101,18 +104,25 @@ class Relays {
           case "composed" -> last.thenCompose(none -> CompletableFuture.runAsync(task, executor));
           case "relayed" ->
               last.thenCompose(none -> last.thenApply(again -> id))
-                  .thenAcceptAsync(own -> task.run(), executor);
+                  .thenAcceptAsync(value -> task.run(), executor);
           case "combined" ->
               CompletableFuture.supplyAsync(() -> id, Runnable::run)
-                  .thenAcceptBothAsync(last, (own, none) -> task.run(), executor);
+                  .thenAcceptBothAsync(last, (value, none) -> task.run(), executor);
           case "watched" ->
               last.thenApply(none -> id)
-                  .whenComplete((own, failure) -> {})
-                  .thenAcceptAsync(own -> task.run(), executor);
+                  .whenComplete((value, failure) -> {})
+                  .thenAcceptAsync(value -> task.run(), executor);
           case "handled" -> last.thenApply(none -> id).handleAsync(handler(task), executor);
-          case "failure" ->
+          case "constant" ->
+              last.thenCompose(none -> CompletableFuture.completedFuture(id))
+                  .thenAcceptAsync(value -> task.run(), executor);
+          case "handed-on" ->
+              last.thenRun(() -> Ticket.parse(""))
+                  .exceptionallyCompose(failure -> CompletableFuture.runAsync(task, executor));
+          case "wrapped" -> last.thenRunAsync(HandOff.runnable(task), executor);
+          case "failure", "stated" ->
               last.thenRun(() -> Ticket.parse("")).handleAsync(handler(task), executor);
-          default -> last.thenApply(none -> id).thenAcceptAsync(own -> task.run(), executor);
+          default -> last.thenApply(none -> id).thenAcceptAsync(value -> task.run(), executor);
         };
     chains.put(queue, next);
   }
@@ -155,10 +165,13 @@ class Relays {
         };
   }
 
-  private void save(String id) {
+  private void save(String id, List<Ticket> stated) {
     Ward.awaitTest(id);
     var person = new Person();
     person.id = id;
+    if (!stated.isEmpty()) {
+      person.carry(stated);
+    }
     Ward.attempt(() -> transactions.executeWithoutResult(status -> context.persist(person)));
     Ward.say("done " + id);
   }
@@ -177,6 +190,7 @@ class Relays {
         switch (way.substring(way.indexOf('-') + 1)) {
           case "spring" -> () -> CompletableFuture.supplyAsync(fetch, executor).join();
           case "async" -> () -> errands.run(fetch).join();
+          case "transaction" -> () -> transactions.execute(status -> errands.run(fetch).join());
           case "plain" -> () -> CompletableFuture.supplyAsync(fetch, plain).join();
           case "exceptionally", "handle" -> () -> inHandler(way, fetch);
           case "any", "recursive", "timer", "subclass" -> () -> inOtherTask(way, fetch);
@@ -185,12 +199,6 @@ class Relays {
     String text;
     if (way.startsWith("stream")) {
       text = inStream(handedOn);
-    } else if (way.equals("tomcat")) {
-      var result = new CompletableFuture<String>();
-      var pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
-      pool.execute(() -> result.complete(fetch.get()));
-      text = result.join();
-      pool.shutdown();
     } else {
       var task =
           new FutureTask<String>(() ->
@@ -257,13 +265,51 @@ class Relays {
   }
 
   /** Gives the tickets of the task between, and those of the request. */
+  @GetMapping("/fetch-unfollowed")
+  String fetchUnfollowed(String way, String ticket) {
+    var result = new CompletableFuture<String>();
+    class Task implements Runnable {
+      @Override
+      public void run() {
+        try {
+          Supplier<String> fetch = () -> fetch(Ticket.parse(ticket));
+          result.complete(way.equals("async") ? errands.run(fetch).join() : fetch.get());
+        } catch (IllegalStateException refused) {
+          result.complete(refused.getMessage());
+        }
+      }
+    }
+    class Both extends Task implements Callable<Boolean> {
+      @Override
+      public Boolean call() {
+        return true;
+      }
+    }
+    var pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+    try (var limited = new SimpleAsyncTaskExecutor()) {
+      limited.setConcurrencyLimit(1);
+      switch (way) {
+        case "tomcat", "async" -> pool.execute(new Task());
+        case "limited" -> limited.execute(new Task());
+        default -> plain.execute(new Both());
+      }
+      return result.join() + "\n" + Work.current().tickets();
+    } finally {
+      pool.shutdown();
+    }
+  }
+
   @GetMapping("/find-further-away")
-  String findFurtherAway(String id) {
+  String findFurtherAway(String id, boolean twice) {
     Supplier<String> find =
         () -> transactions.execute(status -> context.find(Person.class, id).name);
     Supplier<List<Ticket>> between =
         () -> {
-          var unused = errands.run(find).join();
+          Supplier<String> read = () -> errands.run(find).join();
+          var unused =
+              twice
+                  ? CompletableFuture.supplyAsync(read, task -> new Thread(task).start()).join()
+                  : read.get();
           return requireNonNull(Permit.current()).tickets();
         };
     return CompletableFuture.supplyAsync(between, plain).join() + "\n" + Work.current().tickets();

@@ -24,6 +24,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
 - [recovery](recovery.md): A log is recovered without ending its grants. Keeping the cluster's id lost data.
 - [what-no-default-closes](what-no-default-closes.md): Twelve bugs that no design ends, the two refusals that narrow them, and the attempts to break their arguments.
+- [measured-time](measured-time.md): The log's time advances only by what boot clocks measured, and only an operator believes the wall clocks.
 
 ## The replicated log
 
@@ -70,6 +71,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [bulk-files](bulk-files.md): A bulk file is refused rather than guessed at, and resumes from a progress file.
 - [command-start-up](command-start-up.md): The command starts from an archive of loaded classes.
 - [console-truth](console-truth.md): The console draws everything from one status, and shows its age.
+- [grant-status](grant-status.md): The node works out why a grant is stopped and since when, for the console and the command alike.
 
 ## Receipt latency
 
@@ -161,6 +163,9 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [spare-copies](spare-copies.md): An encrypted job that waits has a copy which outlasts its topic's retention.
 - [spring-rates](spring-rates.md): What the starter costs a service, and what each change gained.
 - [short-paths](short-paths.md): The plan cache tells the server when a remembered verdict must be checked again, so ordinary statements need no reports.
+- [one-work](one-work.md): Spring infers tickets only on a thread that is in exactly one work.
+- [offsets-and-topics](offsets-and-topics.md): Each Kafka commit names the topic that its records came from.
+- [newer-exports](newer-exports.md): A Consent's withdrawal becomes a revoke only on a provably newer export.
 
 ## Receipts and history
 
@@ -172,6 +177,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [counting-a-bundle](counting-a-bundle.md): A majority gathers each bundle itself, and signs up to what time it is whole.
 - [history-archive](history-archive.md): Old history leaves a node only once two directories are known to hold it.
 - [claims-of-receipts](claims-of-receipts.md): The words claim only guarded work, and name weaker guards, with no change of format.
+- [listed-signers](listed-signers.md): Auditors' files list each signer with its node and quorum, and an upgrade cannot know them all.
 
 ## Verification and release
 
@@ -197,6 +203,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [cutting](cutting.md): What could be deleted from 0.3.0, and why it was far less than a review had estimated.
 - [contradictions](contradictions.md): Seventeen places where the manual disagreed with itself, and which of them are bugs.
 - [testing-for-correctness](testing-for-correctness.md): What independent testers tried on 0.3.0 and on its fixes, and which leads are left.
+- [steady-ci](steady-ci.md): Tests take ports that never repeat, have networks of their own, and run the quick checks first.
+- [one-suite](one-suite.md): One suite covers the main job, and the fleet benchmark meets stalls, departures and ends.
 
 ## Measurements
 

@@ -27,8 +27,3 @@ gate refused the tester's own.
 ## Cost
 
 A pool in a scope that has only one database, such as a refresh scope, must now be named too.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

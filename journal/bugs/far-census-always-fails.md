@@ -28,8 +28,3 @@ Doubling the wait at each attempt would have left only five or six attempts to g
 ## Cost
 
 Beside a silent broker, a census makes about 13 attempts in its minute, where it made about 28.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

@@ -23,8 +23,3 @@ The mark became part of the key's name, from which its id is computed.
 ## Cost
 
 None.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

@@ -26,8 +26,3 @@ A leader that has only been told of a step back now asks the members too.
 ## Cost
 
 None is known. Not timed.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

@@ -25,8 +25,3 @@ So a confirmed step ahead need no longer be the larger of the two to count.
 ## Cost
 
 Such a step back holds grants for as long as the step ahead is in doubt, which can outlast its own day. Not timed.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

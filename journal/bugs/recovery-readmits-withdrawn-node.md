@@ -34,8 +34,3 @@ withdrawal cannot know of it.
 ## Cost
 
 One more step in a recovery that follows a node's withdrawal.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

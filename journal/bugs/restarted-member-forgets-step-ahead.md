@@ -25,8 +25,3 @@ A node now counts at least the jump ahead that it had saved as seen, whatever th
 ## Cost
 
 None is known. Not timed.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

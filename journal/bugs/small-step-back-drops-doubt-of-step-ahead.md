@@ -34,8 +34,3 @@ what the fix must keep.
 
 After a guess and a step back, revokes wait for the absent member, or for a day. A withdrawal in that time can have
 [a shorter day](two-doubts-shorten-withdrawals-day.md). No release has the setting yet. Not timed.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

@@ -30,8 +30,3 @@ A step ahead that is no larger than the step back counts as its mending, as it d
 ## Cost
 
 If the lead moves while a member is unheard, the step back's day can begin anew. Not timed.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

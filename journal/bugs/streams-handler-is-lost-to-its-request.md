@@ -23,8 +23,3 @@ passes.
 ## Cost
 It was not timed. A thread or a timer's task that a stream's part starts to serve other patients must give each job a
 `Work.begin`, as one that the request starts must.
-
-## What the release has
-
-The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
-They are in 37e5870b.

@@ -166,6 +166,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [one-work](one-work.md): Spring infers tickets only on a thread that is in exactly one work.
 - [offsets-and-topics](offsets-and-topics.md): Each Kafka commit names the topic that its records came from.
 - [newer-exports](newer-exports.md): A Consent's withdrawal becomes a revoke only on a provably newer export.
+- [connectors-need-holds](connectors-need-holds.md): Connectors refuse a log that takes no holds, and have no weaker mode.
 
 ## Receipts and history
 

@@ -18,3 +18,8 @@ It counts as made when it was loaded, which is the latest that it can have been.
 
 ## Cost
 A consent that was given between such a deletion and its load keeps the old ticket, as it would if one export had both.
+
+## A hold of an earlier release
+The tester then found that a hold which 0.5.1 had placed still lost its tickets, in 3 of 120 patients, since it is dated 1970.
+Any other Consent now replaces such a one. That can give old tickets back to a consent made within the hold's one day, which
+is the lesser harm, since a purge cannot be undone. `soIsOneThatAnEarlierReleaseHasHeld` tests it.

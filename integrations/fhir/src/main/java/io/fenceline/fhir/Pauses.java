@@ -137,8 +137,10 @@ final class Pauses {
   }
 
   private static boolean replaces(Consent permit, Pause withdrawal) {
+    // An earlier release left the hold of a deletion undated.
     return !permit.id().equals(withdrawal.id())
-        && !permit.decided().first().isAfter(withdrawal.dated());
+        && (withdrawal.dated().equals(Instant.EPOCH)
+            || !permit.decided().first().isAfter(withdrawal.dated()));
   }
 
   /**

@@ -212,6 +212,22 @@ class SecondWithdrawalIT extends OnePatient {
   }
 
   @Test
+  void soIsOneThatAnEarlierReleaseHasHeld() {
+    load(permit(2));
+    GrantState before = state();
+    loadPart(deletion(2));
+    var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+    var stored = records.read(List.of(patient)).get(0);
+    Doubts doubts = stored.value().doubts();
+    List<Pause> undated = doubts.pauses().stream().map(one -> one.dated(Instant.EPOCH)).toList();
+    assertThat(undated).hasSize(1);
+    records.write(
+        List.of(RecordStore.update(stored, stored.value().with(doubts.withPauses(undated)))));
+    load(consent("next", dated(1)));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
   void aConsentFromAfterThatLoadGetsANewTicket() {
     load(permit(2));
     String deleted = state().ticket();

@@ -49,6 +49,15 @@ now proposes the first time before anything else. They also found that a hold wa
 node allows for its clock's old reading until it restarts. It now drops that reading when a doubt ends, and no hold is lifted
 at an end that the wall clocks have passed.
 
+## What a tester found
+A model tester ran three real nodes under libfaketime.
+
+- **An upgrade with all nodes stopped believed the clocks.** They had stepped 40 days ahead meanwhile, and a grant with 30 days
+  left was revoked, which 0.5.1 would only have held. The first leader now starts from the log's last request, unless it has
+  followed a leader of the earlier release or no grant is live. A rolling upgrade thus raises no doubt, and a stopped one does.
+- **`time confirm` said that it would revoke no grant, and revoked one.** It counted held ends, but a confirmation also ends
+  withdrawals' days. It now gives the number of all open holds as its bound.
+
 ## Limits of holds
 A doubt is only safe if a hold is always possible. A doubted end was revoked at once if its patient had 1,000 holds, or its
 grant had used up its cell's 2,047 turns. The first limit no longer counts for these holds. For the second, the cell's last

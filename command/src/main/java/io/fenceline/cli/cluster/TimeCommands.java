@@ -48,15 +48,19 @@ public final class TimeCommands {
 
     @Override
     protected Exit run() throws IOException {
-      Status.TimeInDoubt doubt = await(client().status()).timeInDoubt();
+      Status status = await(client().status());
+      Status.TimeInDoubt doubt = status.timeInDoubt();
+      long open = doubt == null || status.holds() == null ? 0 : status.holds().open();
       long held = doubt == null ? 0 : doubt.heldEnds();
       note(doubt == null ? "The time is not in doubt." : describe(doubt));
-      note("Confirming it revokes up to %,d grants.".formatted(held));
+      note(
+          "Confirming it revokes up to %,d grants: the %,d that are held at their ends, and each withdrawn one whose day is then over."
+              .formatted(open, held));
       if (!dryRun) {
         await(client().confirmTime(time));
       }
       print(
-          Map.of("confirmed", !dryRun, "held_ends", held),
+          Map.of("confirmed", !dryRun, "held_ends", held, "revokes_at_most", open),
           () -> dryRun ? "Nothing was changed." : "The time is confirmed.");
       return Exit.DONE;
     }

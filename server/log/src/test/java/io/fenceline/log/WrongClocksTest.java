@@ -15,6 +15,7 @@ import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.LiftRequest;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.LogTime;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Request;
@@ -533,6 +534,33 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isZero();
     step(100 - jumpHours);
     assertThat(node.doubtsTheTime()).as("once the jump is taken back").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUpgradeBelievesTheClocksOnlyIfAnEarlierLeaderHasWatchedThem(boolean isRolling)
+      throws IOException {
+    node.close();
+    node = new OneNode(directory.resolve("earlier"));
+    var founded = Founded.newBuilder().setCluster(1).setLeaseMillis(3_500);
+    commit(LogEntry.newBuilder().setVersion(7).setFound(founded.setSecret(SECRET)));
+    var ordered = Moment.newBuilder().setEarliestMicros(HOUR_MICROS).setLatestMicros(HOUR_MICROS);
+    var granting = OrderedRequest.newBuilder().setRequest(granting(30, 0)).setOrdered(ordered);
+    commit(LogEntry.newBuilder().setVersion(7).setRequest(granting));
+    node.wallErrorMicros = 40 * HOUR_MICROS;
+    if (isRolling) {
+      node.leader = "n2";
+      node.core.received("n2", PeerMessage.newBuilder().setVersion(7).build());
+      node.pass(100);
+      node.core.received("n2", PeerMessage.newBuilder().setVersion(Ledger.FORMAT_VERSION).build());
+      node.leader = "n1";
+    }
+
+    lead();
+
+    assertThat(node.doubtsTheTime()).isEqualTo(!isRolling);
+    assertThat(node.ledger.revokeCount()).isEqualTo(isRolling ? 1 : 0);
+    assertThat(isHeld()).isEqualTo(!isRolling);
   }
 
   private void commit(LogEntry.Builder entry) {

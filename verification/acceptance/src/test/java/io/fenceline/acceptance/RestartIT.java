@@ -1,11 +1,11 @@
 package io.fenceline.acceptance;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -281,7 +281,9 @@ public final class Core {
         time.lead(leader::propose, nowNanos);
       } else if (!knownLeader.isEmpty()) {
         time.follow(
-            own -> versions.send(knownLeader, PeerMessage.newBuilder().setMeasured(own)), nowNanos);
+            versions.isOlder(knownLeader),
+            own -> versions.send(knownLeader, PeerMessage.newBuilder().setMeasured(own)),
+            nowNanos);
       }
       calls.expire(nowNanos);
     }

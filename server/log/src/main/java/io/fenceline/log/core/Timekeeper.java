@@ -39,6 +39,7 @@ final class Timekeeper {
   private long proposedNanos;
   private long toldNanos;
   private boolean doubted;
+  private boolean followedEarlierRelease;
 
   Timekeeper(Core.Setting setting, Ledger ledger) {
     this.setting = setting;
@@ -65,9 +66,9 @@ final class Timekeeper {
     LogTime logged =
         ledger.time().isKnown()
             ? ledger.time().last()
-            : Objects.requireNonNullElseGet(proposed, () -> ledger.time().first(wallMicros));
-    LogTime time =
-        clock.read(wall.bootNanos(), wallMicros, agree, logged, leads && ledger.time().isKnown());
+            : Objects.requireNonNullElseGet(proposed, () -> first(wallMicros));
+    boolean isVouchedFor = !ledger.time().isKnown() && logged.getWallMicros() == wallMicros;
+    LogTime time = clock.read(wall.bootNanos(), wallMicros, agree, logged, leads && !isVouchedFor);
     if (agree) {
       boolean doubts = LogClock.isInDoubt(time);
       if (doubted && !doubts) {
@@ -78,6 +79,16 @@ final class Timekeeper {
     }
     clock.measured().ifPresent(setting.hostClocks()::keep);
     return new Reading(plain, time, agree);
+  }
+
+  /**
+   * A leader of an earlier release has watched the clocks until now. If this node has followed
+   * none, nobody has since the log's last request.
+   */
+  private LogTime first(long wallMicros) {
+    long lastMicros = ledger.time().lastOrderedMicros();
+    boolean believes = followedEarlierRelease || lastMicros == 0 || ledger.apps().liveGrants() == 0;
+    return ledger.time().first(believes ? wallMicros : lastMicros);
   }
 
   void heard(LogTime ofMember) {
@@ -114,7 +125,8 @@ final class Timekeeper {
         || Math.abs(now.getMostMicros() - before.getMostMicros() - seen) > NEWS_MICROS;
   }
 
-  void follow(Consumer<LogTime> tellLeader, long nowNanos) {
+  void follow(boolean leaderIsOlder, Consumer<LogTime> tellLeader, long nowNanos) {
+    followedEarlierRelease |= leaderIsOlder;
     if (!ledger.founded() || !ledger.time().isKnown()) {
       return;
     }

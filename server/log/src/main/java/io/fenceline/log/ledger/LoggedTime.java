@@ -30,7 +30,12 @@ public final class LoggedTime {
     return head.getTime();
   }
 
-  /** For a log that has none: the wall clocks' time, with any doubt that an earlier release had. */
+  /** A time that had passed when the last request was put in order, or 0. */
+  public long lastOrderedMicros() {
+    return head.getLastOrderedMicros();
+  }
+
+  /** For a log that has none: that wall time, with any doubt that an earlier release had. */
   public LogTime first(long wallMicros) {
     long jump = head.getJumpMicros();
     long[] ahead =

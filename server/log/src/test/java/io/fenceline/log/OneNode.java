@@ -67,6 +67,9 @@ final class OneNode implements ReplicatedLog, Clock {
   boolean clockAtFault;
   long wallErrorMicros;
 
+  /** How far the other nodes' wall clocks are ahead of this one's, or behind it if negative. */
+  long othersAheadMicros;
+
   /** As on a real node until it restarts: the time covers both readings of a clock that stepped. */
   boolean straddles;
 
@@ -362,7 +365,9 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public Stamp byWallClocks() {
-    return new Stamp(bootNanos(), new Interval(wallMicros(), wallMicros()));
+    long own = wallMicros();
+    long others = own + othersAheadMicros;
+    return new Stamp(bootNanos(), new Interval(Math.min(own, others), Math.max(own, others)));
   }
 
   @Override

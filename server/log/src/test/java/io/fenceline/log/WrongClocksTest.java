@@ -94,6 +94,38 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-2, 2", "-2, -3", "2, -2", "2, 3"})
+  void aStepThatTheNodesTakeUnevenlyCountsOnce(int hours, int othersAhead) {
+    node.skip(Duration.ofHours(10));
+    grant(20, 0);
+    node.othersAheadMicros = othersAhead * HOUR_MICROS;
+    step(hours);
+    node.pass(30_000);
+    node.othersAheadMicros = 0;
+    node.pass(1_000);
+
+    node.skip(Duration.ofHours(hours < 0 ? 9 : 7));
+    assertThat(node.ledger.position()).as("before its end by either time").isZero();
+    node.skip(Duration.ofHours(1));
+    assertThat(isHeld()).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  @Test
+  void aStepBackOnWhichTheNodesNeverAgreeLetsNoGrantOutliveItsEnd() {
+    node.skip(Duration.ofHours(10));
+    grant(20, 0);
+    node.othersAheadMicros = -HOUR_MICROS;
+    step(-5);
+
+    node.skip(Duration.ofHours(10));
+
+    assertThat(isHeld()).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+    assertThat(node.confirmTime(node.wallMicros()).getRejection().getReason()).contains("disagree");
+  }
+
   @Test
   void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
     var doubted = OneNode.target("other", "diary", "meds");
@@ -238,7 +270,7 @@ class WrongClocksTest extends OnOneNode {
 
     restart(hoursDown, 40 * 24);
 
-    assertHeldUntilTheClocksAreRightAndRevokedAfter(1);
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(1, hoursDown > 0);
   }
 
   @Test
@@ -258,7 +290,7 @@ class WrongClocksTest extends OnOneNode {
 
     restart(hoursDown, 1);
 
-    assertHeldUntilTheClocksAreRightAndRevokedAfter(1);
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(1, true);
   }
 
   @Test
@@ -268,7 +300,7 @@ class WrongClocksTest extends OnOneNode {
     node.standStill(Duration.ofHours(8));
     step(1);
 
-    assertHeldUntilTheClocksAreRightAndRevokedAfter(1);
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(1, true);
   }
 
   @Test
@@ -489,7 +521,7 @@ class WrongClocksTest extends OnOneNode {
 
     step(10);
 
-    assertHeldUntilTheClocksAreRightAndRevokedAfter(5);
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(5, false);
   }
 
   @Test
@@ -575,12 +607,14 @@ class WrongClocksTest extends OnOneNode {
   }
 
   /** A long stop with a step leaves a doubt of a tenth of it, which only an operator ends. */
-  private void assertHeldUntilTheClocksAreRightAndRevokedAfter(int hours) {
+  private void assertHeldUntilTheClocksAreRightAndRevokedAfter(int hours, boolean wasLongStop) {
     assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
     assertThat(isHeld()).isTrue();
     step(0);
     assertThat(node.ledger.revokeCount()).isZero();
-    confirm();
+    if (wasLongStop) {
+      confirm();
+    }
     assertThat(isHeld()).isFalse();
     assertThat(node.ledger.revokeCount()).isZero();
     node.skip(Duration.ofHours(hours));

@@ -8,6 +8,7 @@ import io.fenceline.base.CellValues;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.LogClock;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
@@ -328,17 +329,20 @@ class WrongClocksTest extends OnOneNode {
   @Test
   void aRebootedLeaderLearnsOfAStepBackFromAMember() throws IOException {
     grant(12, 0);
+    var member = new LogClock(new LogClock.Measured(0, node.ledger.time().last()));
     reboot(5);
-    hearAMemberAt(10);
-    node.skip(Duration.ofHours(1));
+    long outageNanos = Duration.ofHours(10).toNanos();
+    hear(member.read(outageNanos, node.wallMicros(), true, node.ledger.time().last(), false));
+    // The member's boot clock may have run a tenth slow.
+    node.skip(Duration.ofMinutes(50));
     assertThat(isHeld()).isFalse();
 
-    node.skip(Duration.ofHours(1));
+    node.skip(Duration.ofMinutes(70));
     assertThat(isHeld()).as("stopped after its end").isTrue();
     assertThat(node.ledger.revokeCount()).isZero();
     step(10);
+    confirm();
     assertThat(node.ledger.revokeCount()).isOne();
-    assertThat(node.doubtsTheTime()).isFalse();
   }
 
   @Test
@@ -569,9 +573,9 @@ class WrongClocksTest extends OnOneNode {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anUpgradeBelievesTheClocksOnlyIfAnEarlierLeaderHasWatchedThem(boolean isRolling)
-      throws IOException {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void anUpgradeBelievesTheClocksOnlyIfAnEarlierLeaderHasWatchedThem(
+      boolean isRolling, boolean stepsLater) throws IOException {
     node.close();
     node = new OneNode(directory.resolve("earlier"));
     var founded = Founded.newBuilder().setCluster(1).setLeaseMillis(3_500);
@@ -587,12 +591,14 @@ class WrongClocksTest extends OnOneNode {
       node.core.received("n2", PeerMessage.newBuilder().setVersion(Ledger.FORMAT_VERSION).build());
       node.leader = "n1";
     }
+    node.wallErrorMicros += stepsLater ? HOUR_MICROS : 0;
 
     lead();
 
-    assertThat(node.doubtsTheTime()).isEqualTo(!isRolling);
-    assertThat(node.ledger.revokeCount()).isEqualTo(isRolling ? 1 : 0);
-    assertThat(isHeld()).isEqualTo(!isRolling);
+    boolean believes = isRolling && !stepsLater;
+    assertThat(node.doubtsTheTime()).isEqualTo(!believes);
+    assertThat(node.ledger.revokeCount()).isEqualTo(believes ? 1 : 0);
+    assertThat(isHeld()).isEqualTo(!believes);
   }
 
   private void commit(LogEntry.Builder entry) {

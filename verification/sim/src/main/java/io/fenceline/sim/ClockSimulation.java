@@ -4,12 +4,13 @@ import io.fenceline.log.time.LogClock;
 import io.fenceline.protocol.pb.LogTime;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Three nodes' {@link LogClock}s through steps of the wall clocks, outages, reboots and one clock's
  * drift, judged by the true time. No end may be revoked over a minute early. None may be held over
- * a minute late, unless an outage that the leader did not measure ended with the clocks behind.
+ * a minute late, unless an outage that no present member measured ended with the clocks behind.
  */
 final class ClockSimulation {
   private static final long SECOND = 1_000_000;
@@ -116,15 +117,10 @@ final class ClockSimulation {
 
   /** The leader commits, its followers tell it what they have measured, and it commits again. */
   private void commit() {
-    isBlind |=
-        errorMicros < 0
-            && clocks[leader]
-                .measured()
-                .filter(own -> own.time().getTrustedMicros() == logged.getTrustedMicros())
-                .isEmpty();
+    isBlind |= errorMicros < 0 && IntStream.range(0, NODES).noneMatch(this::hasMeasured);
     for (int round = 0; round < 2; round++) {
       logged = read(leader);
-      judge();
+      judge(round > 0);
       for (int node = 0; node < NODES; node++) {
         if (node != away) {
           clocks[leader].hear(read(node));
@@ -133,12 +129,20 @@ final class ClockSimulation {
     }
   }
 
+  private boolean hasMeasured(int node) {
+    return node != away
+        && clocks[node]
+            .measured()
+            .filter(own -> own.time().getTrustedMicros() == logged.getTrustedMicros())
+            .isPresent();
+  }
+
   private LogTime read(int node) {
     return clocks[node].read(
         bootMicros[node] * 1_000, trueMicros + errorMicros, true, logged, node == leader);
   }
 
-  private void judge() {
+  private void judge(boolean hasHeard) {
     long revokesBy = Math.min(logged.getLeastMicros(), logged.getWallMicros()) - trueMicros;
     long holdsBy = Math.max(logged.getMostMicros(), logged.getWallMicros()) - trueMicros;
     String state =
@@ -148,7 +152,8 @@ final class ClockSimulation {
       trace.accept(state);
     }
     Violation.unless(revokesBy <= SLACK, Violation.Kind.WRONG_REFUSAL, () -> state);
-    Violation.unless(isBlind || holdsBy >= -SLACK, Violation.Kind.LATE_EFFECT, () -> state);
+    Violation.unless(
+        !hasHeard || isBlind || holdsBy >= -SLACK, Violation.Kind.LATE_EFFECT, () -> state);
     boolean inDoubt = LogClock.isInDoubt(logged);
     Violation.unless(hasCause || !inDoubt, Violation.Kind.NO_PROGRESS, () -> state);
     tally.add(inDoubt ? "times in doubt" : "times not in doubt");

@@ -39,7 +39,9 @@ final class Timekeeper {
   private long proposedNanos;
   private long toldNanos;
   private boolean doubted;
-  private boolean followedEarlierRelease;
+
+  /** When this node last followed a leader of an earlier release. */
+  private @Nullable Stamp watched;
 
   Timekeeper(Core.Setting setting, Ledger ledger) {
     this.setting = setting;
@@ -87,8 +89,18 @@ final class Timekeeper {
    */
   private LogTime first(long wallMicros) {
     long lastMicros = ledger.time().lastOrderedMicros();
-    boolean believes = followedEarlierRelease || lastMicros == 0 || ledger.apps().liveGrants() == 0;
+    boolean believes =
+        hasNotSteppedSince(watched, wallMicros)
+            || lastMicros == 0
+            || ledger.apps().liveGrants() == 0;
     return ledger.time().first(believes ? wallMicros : lastMicros);
+  }
+
+  private boolean hasNotSteppedSince(@Nullable Stamp then, long wallMicros) {
+    return then != null
+        && LogClock.isNear(
+            wallMicros - then.time().earliestMicros(),
+            TimeUnit.NANOSECONDS.toMicros(setting.clock().bootNanos() - then.bootNanos()));
   }
 
   void heard(LogTime ofMember) {
@@ -126,7 +138,7 @@ final class Timekeeper {
   }
 
   void follow(boolean leaderIsOlder, Consumer<LogTime> tellLeader, long nowNanos) {
-    followedEarlierRelease |= leaderIsOlder;
+    watched = leaderIsOlder ? setting.log().byWallClocks() : watched;
     if (!ledger.founded() || !ledger.time().isKnown()) {
       return;
     }

@@ -27,7 +27,7 @@ public final class LogClock {
   /** The last committed time that it has taken over. */
   private @Nullable LogTime adopted;
 
-  /** The highest lower bound that another member has told of. */
+  /** The highest bounds that other members have told of. */
   private LogTime told = LogTime.getDefaultInstance();
 
   /** Takes what an earlier start in this boot had {@link #measured}. */
@@ -48,11 +48,15 @@ public final class LogClock {
     return Math.abs(micros - otherMicros) < TOLERANCE_MICROS;
   }
 
-  /** A lower bound stays one, however late or often it comes. */
+  /** Taking the maximum makes late and repeated messages harmless. */
   public void hear(LogTime ofMember) {
-    if (!isSameTrust(ofMember, told) || ofMember.getLeastMicros() > told.getLeastMicros()) {
-      told = ofMember;
-    }
+    LogTime known = isSameTrust(ofMember, told) ? told : ofMember;
+    told =
+        at(
+            ofMember,
+            ofMember.getWallMicros(),
+            Math.max(known.getLeastMicros(), ofMember.getLeastMicros()),
+            Math.max(known.getMostMicros(), ofMember.getMostMicros()));
   }
 
   /**
@@ -73,7 +77,8 @@ public final class LogClock {
         // An outage and a step back of the same length make an old time look fresh.
         LogTime measured = advanced(from, bootNanos, wallMicros);
         least = Math.max(least, measured.getLeastMicros());
-        most = leads ? Math.max(most, measured.getMostMicros()) : most;
+        boolean knowsMore = !isNear(least, logged.getLeastMicros() + gap);
+        most = leads || knowsMore ? Math.max(most, measured.getMostMicros()) : most;
       } else if (leads) {
         most = Math.max(most, wallMicros);
       }
@@ -84,7 +89,10 @@ public final class LogClock {
     } else {
       most = Math.max(most + Math.max(0, gap), wallMicros);
     }
-    least = isSameTrust(told, logged) ? Math.max(least, told.getLeastMicros()) : least;
+    if (isSameTrust(told, logged)) {
+      least = Math.max(least, told.getLeastMicros());
+      most = Math.max(most, told.getMostMicros());
+    }
     LogTime now = at(logged, wallMicros, least, Math.max(most, least));
     now = isInDoubt(now) ? now : at(logged, wallMicros, wallMicros, wallMicros);
     if (nodesAgree && (leads || isFresh || from != null)) {

@@ -11,8 +11,8 @@ on a thread that is in no work, or in two. Each earlier fix followed one more ex
 1. An application's effect on a thread that no work would hear of is refused (`BareEffects`). No further executor then needs
    a hook. Fenceline's own libraries are exempt, by the package of the direct caller, since their effects are outputs.
    So is the thread that starts the application, for which no request waits.
-2. A task that cannot leave another's work is a `Visit`. Both works hear of what it reads. If the host has any ticket that the
-   giver lacks, the task infers nothing, and the host takes its reads for guesses. Tasks that it gives to Spring are visits too.
+2. A task that cannot leave another's work is a `Visit`. Both works hear of what it reads. If the host has any ticket,
+   the task infers nothing, and the host takes its reads for guesses. Tasks that it gives to Spring are visits too.
 3. A task that is no work has no job. Inside an effect its rows get just the tickets that the effect names, or fail.
 
 ## The options
@@ -41,3 +41,7 @@ A model tester tried over 20 ways to hand work on. A task that nobody follows ca
 one of Boot's executors. That gets a fresh work with no giver, so its effect is not refused, and the request does not hear of it.
 The rule's sentence "with no work, refuse" was thus not enough. Refusing such a hand-off from any thread but the starting one has
 not been tried, and would also refuse the threads of other frameworks. It stays in `nested-task-is-lost-to-its-request`.
+
+A reviewer, also a model, found two more by reading. A visit counted as mixed only if the giver lacked a ticket of the host's, but
+`complete` gives the giver those very tickets as a guess. And the giver did not hear of a cache's guessed sources. Both are mended,
+the second without a test of its own.

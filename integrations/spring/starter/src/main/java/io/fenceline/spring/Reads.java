@@ -98,7 +98,7 @@ final class Reads implements AutoCloseable {
     }
     for (Work each : new Work[] {work, holder}) {
       if (each != null && !guessed.isEmpty()) {
-        each.holdings().mayHaveRead(guessed);
+        Visit.mayHaveRead(each, guessed);
       }
       if (each != null && !origin.askers().isEmpty()) {
         each.foundAnswerFor(origin.askers());

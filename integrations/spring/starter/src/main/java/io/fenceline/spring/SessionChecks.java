@@ -140,7 +140,7 @@ final class SessionChecks extends HttpServletRequestWrapper {
     } catch (Refused refused) {
       throw refused.unchecked();
     }
-    work.holdings().mayHaveRead(ofData);
+    Visit.mayHaveRead(work, ofData);
     work.foundAnswerFor(askers);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A task that runs in another's work and cannot leave it, as a future's stage does that is given
  * the other's value. Both works hear of what it reads, and its rows must state their tickets.
  *
- * @param isMixed whether the host has any ticket that the giver lacks
+ * @param isMixed whether the host or its effect has any ticket
  */
 record Visit(Work giver, Work host, boolean isMixed) {
   private static final ThreadLocal<@Nullable Visit> CURRENT = new ThreadLocal<>();
@@ -24,7 +24,9 @@ record Visit(Work giver, Work host, boolean isMixed) {
     if (host == null || owner == null || owner.outermost().equals(giver.outermost())) {
       return () -> {};
     }
-    boolean isMixed = !Set.copyOf(giver.tickets()).containsAll(Tickets.withCurrent(host.tickets()));
+    boolean isMixed =
+        !host.tickets().isEmpty()
+            || !Set.copyOf(giver.tickets()).containsAll(Tickets.withCurrent(List.of()));
     return enter(new Visit(giver, host, isMixed));
   }
 
@@ -56,6 +58,15 @@ record Visit(Work giver, Work host, boolean isMixed) {
     }
     if (visit != null) {
       visit.giver.holdings().mayBeGiven(row);
+    }
+  }
+
+  /** As {@link Holdings#mayHaveRead}, for this thread in that work. */
+  static void mayHaveRead(Work reader, List<Ticket> tickets) {
+    reader.holdings().mayHaveRead(tickets);
+    Visit visit = reportedBy(reader);
+    if (visit != null) {
+      visit.giver.holdings().mayBeGiven(tickets);
     }
   }
 

@@ -493,9 +493,22 @@ class WardIT {
   void aStageThatCannotLeaveAnothersWorkSavesNoRowByGuess(String way, boolean inEffect)
       throws Exception {
     Patient bob = queueTwoSaves(site.app(Boot.BOOT4), "way=" + way + "&inEffect=" + inEffect);
+    site.app(Boot.BOOT4).awaitSaid("would be a guess " + bob.id());
     assertThat(site.postgres.number("SELECT count(*) FROM person WHERE id = '" + bob.id() + "'"))
         .as("rows with a guessed ticket")
         .isZero();
+  }
+
+  @Test
+  void norDoesOneWhoseFutureAnotherRequestCompletes() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    app.post("/save-when-given?id=" + bob.id(), bob.ticket());
+    site.open(bob.id());
+    app.post("/give?id=" + bob.id() + "&ticket=" + ann.ticket(), ann.ticket());
+    app.awaitSaid("would be a guess " + bob.id());
+    assertThat(site.rows("person", bob.id())).isZero();
   }
 
   @Test
@@ -596,8 +609,8 @@ class WardIT {
 
   @Test
   @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the request's tickets")
-  void andOfAnAsyncMethodThatAnUnfollowedTaskCalls() throws Exception {
-    assertIsHeardOf("async");
+  void andOfATaskThatAnUnfollowedOneGivesToSpring() throws Exception {
+    assertIsHeardOf("spring");
   }
 
   private static void assertIsHeardOf(String way) throws Exception {

@@ -63,6 +63,7 @@ class Relays {
   @Qualifier("applicationTaskExecutor")
   private Executor executor;
 
+  private final Map<String, CompletableFuture<String>> waiting = new ConcurrentHashMap<>();
   private final Executor plain = Executors.newSingleThreadExecutor();
   private CompletableFuture<?> tail = CompletableFuture.completedFuture(true);
   private final Map<String, Executor> queues = new ConcurrentHashMap<>();
@@ -134,6 +135,18 @@ class Relays {
     };
   }
 
+  @PostMapping("/save-when-given")
+  void saveWhenGiven(String id) {
+    var shared = new CompletableFuture<String>();
+    var unused = shared.thenAccept(value -> save(id, List.of()));
+    waiting.put(id, shared);
+  }
+
+  @PostMapping("/give")
+  void give(String id, String ticket) throws Refused {
+    guard.run(Ticket.parse(ticket), permit -> requireNonNull(waiting.get(id)).complete("value"));
+  }
+
   @PostMapping("/make")
   void make(String id) {
     Supplier<Boolean> finding =
@@ -172,7 +185,12 @@ class Relays {
     if (!stated.isEmpty()) {
       person.carry(stated);
     }
-    Ward.attempt(() -> transactions.executeWithoutResult(status -> context.persist(person)));
+    try {
+      transactions.executeWithoutResult(status -> context.persist(person));
+    } catch (RuntimeException failure) {
+      boolean isGuess = String.valueOf(failure).contains("cannot tell which grants");
+      Ward.say(isGuess ? "would be a guess " + id : "failed: " + failure);
+    }
     Ward.say("done " + id);
   }
 
@@ -273,9 +291,12 @@ class Relays {
       public void run() {
         try {
           Supplier<String> fetch = () -> fetch(Ticket.parse(ticket));
-          result.complete(way.equals("async") ? errands.run(fetch).join() : fetch.get());
-        } catch (IllegalStateException refused) {
-          result.complete(refused.getMessage());
+          result.complete(
+              way.equals("spring")
+                  ? CompletableFuture.supplyAsync(fetch, executor).join()
+                  : fetch.get());
+        } catch (RuntimeException refused) {
+          result.complete(refused.toString());
         }
       }
     }
@@ -289,7 +310,7 @@ class Relays {
     try (var limited = new SimpleAsyncTaskExecutor()) {
       limited.setConcurrencyLimit(1);
       switch (way) {
-        case "tomcat", "async" -> pool.execute(new Task());
+        case "tomcat", "spring" -> pool.execute(new Task());
         case "limited" -> limited.execute(new Task());
         default -> plain.execute(new Both());
       }

@@ -18,7 +18,7 @@ Each node carries two bounds forward by its boot clock, and the leader commits t
 - If the boot clock bears out the wall clocks' progress within a minute, both bounds gain that progress. Otherwise they gain
   the least and the most that a boot clock of an allowed rate can have measured.
 - Time that the leader has not measured adds only to the upper bound, unless it is under a minute.
-- A member that has measured more tells the leader its lower bound. A maximum makes order and repeats harmless.
+- A member that has measured more tells the leader its bounds. A maximum makes order and repeats harmless.
 - An end is held by the latest of the three, and revoked by the earliest. Within a minute of each other they become one.
 - Only `time confirm` believes the wall clocks. It needs the operator's own reading of the time, and voids earlier bounds.
 
@@ -57,6 +57,18 @@ A model tester ran three real nodes under libfaketime.
   followed a leader of the earlier release or no grant is live. A rolling upgrade thus raises no doubt, and a stopped one does.
 - **`time confirm` said that it would revoke no grant, and revoked one.** It counted held ends, but a confirmation also ends
   withdrawals' days. It now gives the number of all open holds as its bound.
+
+A reviewer, also a model, found three more by reading.
+
+- **A member told only its lower bound,** which is 9% short if the wall clocks do not bear it out. After an outage of ten hours, a
+  grant could work 55 minutes past its end. My test had fed an exact time by hand, and my simulator excused every outage that the
+  leader had not measured, so both hid it. A member now tells its upper bound too, and the simulator excuses only an outage that
+  no present member measured.
+- **Having once followed an earlier leader was believed for ever.** It now counts only if the clocks have not stepped since.
+- **A recovered grant has no last hold.** That is [open](bugs/recovered-grant-runs-out-of-holds.md).
+
+One passing case became part of a known issue, as the rule forces: a step back that is mended while every node reboots now holds
+grants until the time is confirmed.
 
 ## Limits of holds
 A doubt is only safe if a hold is always possible. A doubted end was revoked at once if its patient had 1,000 holds, or its

@@ -30,4 +30,15 @@ A kill belongs to a fault if the fault had hit that component, and was in force 
 excuses no kill. The old count already had the warm-up's kills, and they are now shown apart.
 
 ## Figures
-The new cases and options have run only at small sizes so far, to check that they work.
+A quiet machine of 32 cores ran the suite in turn on 04dc6709's product and on c3da0a78, three times each. The times are those of
+complete receipts in ms, as the median of the runs with their range. No run lost work, or had a wrong or missing answer.
+
+| case | 04dc6709, p50 | p99 | c3da0a78, p50 | p99 | seconds |
+| --- | --- | --- | --- | --- | --- |
+| `lone` | 6.8 (5.8 to 7.0) | 11.5 (11.0 to 12.9) | 6.7 (6.1 to 7.1) | 10.7 (10.6 to 12.5) | 52 |
+| `fleet` | 13.7 (12.1 to 15.5) | 25.5 (24.3 to 25.7) | 12.6 (11.9 to 15.3) | 23.9 (21.3 to 26.7) | 55 |
+| `etcd`, beside them | 13.4 (13.0 to 14.9) | 22.4 (22.4 to 26.0) | 13.7 (13.1 to 14.1) | 23.0 (22.7 to 27.8) | 55 |
+
+The mends changed nothing that these runs can show. With 200 hosts we are level with etcd, and the goal is half of its time.
+
+The other cases have run only at small sizes, to check that they work.

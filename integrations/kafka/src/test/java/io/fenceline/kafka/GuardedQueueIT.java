@@ -1686,6 +1686,8 @@ class GuardedQueueIT {
       patient.until(() -> consumer.pollBatch(TICK, careless) > 0 || consumer.isPaused());
       assertThat(events).isEmpty();
       host.heal();
+      // The revoke comes before the lease, and a poll between them would end at the revoked job.
+      assertThat(alone.awaitLease(Duration.ofMinutes(1))).isTrue();
       patient.until(() -> consumer.pollBatch(TICK, careless) > 0);
     }
     assertThat(events).containsExactly("kept", "0 REVOKED");

@@ -11,6 +11,7 @@ import io.fenceline.client.GrantState;
 import io.fenceline.fhir.ConsentInterceptor;
 import io.fenceline.fhir.KeptDoubts;
 import io.fenceline.fhir.Outcome;
+import io.fenceline.harness.KnownBug;
 import java.io.IOException;
 import java.time.Instant;
 import org.hl7.fhir.r4.model.Consent;
@@ -87,6 +88,15 @@ class HapiWithoutHoldsIT extends OnJpaStorage {
     GrantState before = state();
     failToCommit(() -> put(withdrawal("a")));
     assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(name = "doubt-is-not-held-before-upgrade", failsWith = "the hold of a refused denial")
+  void aRefusedDenialStopsAccess() {
+    Consent denial = datedNow(denial("b", APP));
+    denial.getProvision().addPurpose().setCode("HMARKT");
+    assertThatThrownBy(() -> put(denial)).hasMessageContaining("purpose");
+    assertThat(state().hold()).as("the hold of a refused denial").isNotNull();
   }
 
   @ParameterizedTest

@@ -91,5 +91,5 @@ a revoke ends it. A wider counter would have changed every host's table for a ca
 `ClockJumpsTest` and two cases of `FailoverTest` tested deleted classes and the poll of all members. The cases of
 `WrongClocksTest` and `EndDatesTest` that demanded a revoke after a day, or once all members agreed, now demand a hold until
 the time is confirmed. The rule forbids what they asked for. The tester, who wrote none of them, confirmed that, with two
-exceptions. One helper confirmed the time where no long stop called for it, and the cases of nodes that disagree had no successor.
+exceptions. One shared check confirmed the time where no long stop called for it, and the cases of nodes that disagree had no successor.
 Both are mended.

@@ -38,6 +38,10 @@ model that had written none of the arguments then tried to break each, by readin
 | killed-agent-saves-no-table, recovery-misses-some-holds | Sync each feed before the report. | A majority can be lost between an acceptance and the first feed. It would cover reported revokes only, and put every host's disk into every receipt. |
 | commit-visible-before-durable | Hide the row until it is durable. | That is a synchronous commit, whose wait has no limit, so the row could appear after the receipt. |
 
+A second model read these arguments and eight of the bugs' pages, and broke none. It made two points. A further phase of a cell
+would narrow `recovery-misses-some-holds`, and has not been tried. And the refusal of `COPY ... TO` comes once the statement has
+been sent, so a `DELETE` inside it has begun, although no row is handed out.
+
 ## The dump of one table
 
 [dump-of-one-table-is-empty](bugs/dump-of-one-table-is-empty.md) has a fix only if applications change their SQL, which was

@@ -216,6 +216,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [figures-before-pacing](figures-before-pacing.md): Figures of early builds of 0.3.0, which later ones replaced.
 - [The figures of 0.3.0](figures-0.3.0.md)
 - [The new receipt path, between machines](between-machines.md): a gain on one machine that was a loss on 57.
+- [upgrade-to-0.6.0](upgrade-to-0.6.0.md): A cluster of 04dc6709 was upgraded node by node under load, with no violation.
 
 ## Old names
 

@@ -41,4 +41,19 @@ complete receipts in ms, as the median of the runs with their range. No run lost
 
 The mends changed nothing that these runs can show. With 200 hosts we are level with etcd, and the goal is half of its time.
 
+`crowd` ran in the same way, on 04dc6709's product and on f230a415. Each run is given, since they differ so much. None lost work.
+
+| commit | p50 | p99 | receipts over 1 s | healthy components killed | seconds |
+| --- | --- | --- | --- | --- | --- |
+| 04dc6709 | | | | | cut off at our limit of 210, with no result |
+| f230a415 | 15.3 | 1,362 | 3.6% | 466 | 200 |
+| 04dc6709 | 15.5 | 1,705 | 4.4% | 466 | 198 |
+| f230a415 | 12.7 | 153 | 0 | 272 | 204 |
+| 04dc6709 | 14.9 | 852 | 0.3% | 490 | 197 |
+| f230a415 | 15.1 | 911 | 0.3% | 400 | 197 |
+
+So the suite does show the slow tail that nobody had seen, and hundreds of kills, with 26 of 32 cores busy. Nothing has been done about
+either yet. It still calls those runs `ok`, since it fails only on a wrong or missing answer. The case takes 200 s, where we had
+estimated 170.
+
 The other cases have run only at small sizes, to check that they work.

@@ -5,6 +5,7 @@ import io.fenceline.base.Clock;
 import io.fenceline.history.History;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.MemberCalls;
+import io.fenceline.log.core.RoundTraces;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.time.HostClockSamples;
@@ -88,6 +89,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
   private volatile @Nullable Instant agreedTime;
+  private volatile @Nullable RoundTraces traces;
   private final ArchiveSettings archiveSettings = new ArchiveSettings();
 
   /** Starts a node. It answers once its start gate has opened and it knows a leader. */
@@ -269,6 +271,14 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
+  public void replied(long position) {
+    RoundTraces current = traces;
+    if (current != null) {
+      current.replied(position);
+    }
+  }
+
+  @Override
   public CompletableFuture<Void> compact() {
     return log.compact();
   }
@@ -362,6 +372,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   /** Runs on the core's thread. */
   private void chores(Core core) {
+    traces = core.traces();
     archiveSettings.follow(settings(), history());
     loggedWithdrawals.forget(state.ledger()::holds);
     catchUp.step(core, state.ledger(), log.leader().isPresent(), clock.bootNanos());

@@ -61,6 +61,9 @@ public interface Service {
 
   boolean leads();
 
+  /** Says that the receipt of the revoke at this position is leaving, in case it is traced. */
+  default void replied(long position) {}
+
   /**
    * A time that most nodes' clocks have passed, up to a second ago. Empty while the node is not
    * {@link #inTouch}, since it has only its own clock then.

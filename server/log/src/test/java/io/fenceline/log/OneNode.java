@@ -54,6 +54,7 @@ final class OneNode implements ReplicatedLog, Clock {
   private final WriteBehind writes;
   final Ledger ledger;
   final HostClockSamples hostClocks;
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final Core core;
   BiConsumer<String, byte[]> peers =
       (_, _) -> {
@@ -103,7 +104,6 @@ final class OneNode implements ReplicatedLog, Clock {
     store = new RocksStore(directory);
     writes = new WriteBehind(store);
     ledger = new Ledger(writes, this::record, retention);
-    var meters = new SimpleMeterRegistry();
     var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =
         new Core(

@@ -214,7 +214,7 @@ public record RevokeEndpoints(
     CompletableFuture<Void> completion = receipts.history().completion(first, accepted.last());
     if (!accepted.repeated()) {
       meters.accepted((int) (accepted.last() - first + 1), call.elapsedNanos());
-      var _ = completion.thenRun(() -> meters.completed(call.elapsedNanos()));
+      var _ = completion.thenRun(() -> meters.completed(first, call.elapsedNanos()));
     }
     // If too many are waiting, the revoke still stands, and the reply says that it is pending.
     int allowedMillis = keepPermit || call.tryToWait() ? waitMillis : 0;

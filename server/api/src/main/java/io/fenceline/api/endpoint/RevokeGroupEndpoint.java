@@ -160,7 +160,7 @@ public record RevokeGroupEndpoint(
       for (Receipt receipt : complete) {
         open.remove(receipt.id());
         if (!repeated.remove(receipt.id())) {
-          api.meters.completed(elapsedNanos);
+          api.meters.completed(receipt.id(), elapsedNanos);
         }
       }
       GroupReplies.Receipts line = GroupReplies.Receipts.of(complete, asked::get);

@@ -27,6 +27,7 @@ public final class ApiMeters {
 
   private final PrometheusMeterRegistry registry;
   private final Map<String, Map<Integer, Counter>> requests = new ConcurrentHashMap<>();
+  private final Service service;
   private final Counter revokes;
   private final Timer accept;
   private final Timer complete;
@@ -34,6 +35,7 @@ public final class ApiMeters {
   public ApiMeters(
       PrometheusMeterRegistry registry, Service service, History history, Admission admission) {
     this.registry = registry;
+    this.service = service;
     revokes = registry.counter("fenceline.api.revokes");
     accept = timer("fenceline.api.revoke.accept");
     complete = timer("fenceline.api.revoke.complete");
@@ -75,7 +77,8 @@ public final class ApiMeters {
     accept.record(elapsedNanos, NANOSECONDS);
   }
 
-  public void completed(long elapsedNanos) {
+  public void completed(long position, long elapsedNanos) {
+    service.replied(position);
     complete.record(elapsedNanos, NANOSECONDS);
   }
 

@@ -81,6 +81,7 @@ public final class Core {
   private final Fleet fleet;
   private final Calls calls;
   private final StageTimers stages;
+  private final RoundTraces traces;
   private final PeerVersions versions;
   private final Timekeeper time;
   private @Nullable Election election;
@@ -103,7 +104,8 @@ public final class Core {
     versions = new PeerVersions(setting.node(), log);
     fleet = new Fleet(setting, ledger, hosts, foreignTables, versions, () -> leader);
     calls = new Calls(setting.random().nextLong());
-    stages = new StageTimers(clock, setting.meters());
+    traces = new RoundTraces(setting, hosts);
+    stages = new StageTimers(clock, setting.meters(), traces);
     lastChoresNanos = nowNanos;
     followersWaitUntilNanos = nowNanos;
     time = new Timekeeper(setting, ledger);
@@ -271,6 +273,7 @@ public final class Core {
         time.lead(leader::propose, nowNanos);
       }
       leader.step(nowNanos);
+      traces.look(nowNanos);
     }
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
@@ -309,6 +312,10 @@ public final class Core {
         .build();
   }
 
+  public RoundTraces traces() {
+    return traces;
+  }
+
   /** How long the oldest open receipt has been open. */
   public long oldestOpenNanos() {
     long nanos = stages.nanosOpen(ledger.firstOpen(), clock.bootNanos());
@@ -340,10 +347,12 @@ public final class Core {
     } else if (entry.hasRequest() || entry.hasExpiry()) {
       if (ledger.position() > positionBefore) {
         stages.applied(positionBefore + 1, nowNanos);
+        traces.applied(entry.getRequest(), positionBefore + 1, nowNanos);
         fleet.revoked(nowNanos);
       }
     } else if (entry.hasSeals()) {
       stages.forgetBefore(ledger.firstOpen());
+      traces.sealsApplied(entry.getSeals().getSealsList(), nowNanos);
       hosts.sealed();
       fleet.sealed(entry.getSeals(), nowNanos);
     }

@@ -17,14 +17,16 @@ import java.util.concurrent.TimeUnit;
 /** Times a revoke's stages on the leader: commit, gathering acknowledgements, and the seal. */
 final class StageTimers {
   private final Clock clock;
+  private final RoundTraces traces;
   private final Timer commit;
   private final Timer gather;
   private final Timer seal;
   private final Counter overloads;
   private final NavigableMap<Long, Long> appliedNanos = new TreeMap<>();
 
-  StageTimers(Clock clock, MeterRegistry meters) {
+  StageTimers(Clock clock, MeterRegistry meters, RoundTraces traces) {
     this.clock = clock;
+    this.traces = traces;
     commit = stage("commit", meters);
     gather = stage("gather", meters);
     seal = stage("seal", meters);
@@ -49,6 +51,7 @@ final class StageTimers {
         gather.record(nowNanos - nanos, TimeUnit.NANOSECONDS);
       }
     }
+    traces.sealsProposed(seals, nowNanos);
     return start(seal);
   }
 

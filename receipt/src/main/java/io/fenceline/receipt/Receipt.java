@@ -271,12 +271,26 @@ public record Receipt(
 
   /** The compact form for a reader who may know that it was done, but not to whom or why. */
   public Receipt withoutNames() {
+    return withheld(new Target(WITHHELD, WITHHELD, WITHHELD), known, ended, hold);
+  }
+
+  /** The compact form of one that covers all apps, for a reader who may know only of some. */
+  public Receipt withoutOtherApps() {
+    return withheld(
+        target,
+        true,
+        null,
+        hold == null ? null : new HoldStep(hold.action(), 0, hold.closes(), ""));
+  }
+
+  private Receipt withheld(
+      Target target, boolean known, @Nullable Integer ended, @Nullable HoldStep hold) {
     return new Receipt(
         format,
         cluster,
         id,
         state,
-        new Target(WITHHELD, WITHHELD, WITHHELD),
+        target,
         epoch,
         known,
         ended,

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TokenKeeper implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(TokenKeeper.class.getName());
-  private static final Pattern TIMES = Pattern.compile("flt2~.*~(\\d{1,12})~(\\d{1,12})~[^~]*");
+  private static final Pattern TIMES = Pattern.compile("flt[23]~.*~(\\d{1,12})~(\\d{1,12})~[^~]*");
   private static final Duration ASK_AT_LEAST_EVERY = Duration.ofHours(1);
   private static final int ASKS_IN_A_LIFETIME = 8;
 

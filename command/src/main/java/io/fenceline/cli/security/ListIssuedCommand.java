@@ -44,6 +44,7 @@ abstract class ListIssuedCommand extends ClientCommand {
       String kind,
       String name,
       List<String> roles,
+      @Nullable List<String> apps,
       String issued,
       @Nullable String ends,
       String state) {}
@@ -78,7 +79,7 @@ abstract class ListIssuedCommand extends ClientCommand {
         entries.putIfAbsent(
             host.id(),
             new IssueRecord.Entry(
-                0, host.id(), IssueRecord.HOST, host.name(), List.of(), "elsewhere", null));
+                0, host.id(), IssueRecord.HOST, host.name(), List.of(), "elsewhere", null, null));
       }
       return Optional.of(
           new Known(
@@ -110,19 +111,32 @@ abstract class ListIssuedCommand extends ClientCommand {
     }
     String end = ends.map(Instant::toString).orElse(null);
     return new Row(
-        entry.id(), entry.kind(), entry.name(), entry.roles(), entry.issued(), end, state);
+        entry.id(),
+        entry.kind(),
+        entry.name(),
+        entry.roles(),
+        entry.apps(),
+        entry.issued(),
+        end,
+        state);
   }
 
   private String table(List<Row> rows) {
     TextTable table =
         tokens
-            ? new TextTable("ID", "NAME", "ROLES", "ISSUED", "ENDS", "STATE")
+            ? new TextTable("ID", "NAME", "ROLES", "ISSUED", "ENDS", "STATE", "APPS")
             : new TextTable("ID", "NAME", "KIND", "ISSUED", "STATE");
     for (Row row : rows) {
       if (tokens) {
         String ends = Objects.requireNonNullElse(row.ends(), "unknown");
         table.add(
-            row.id(), row.name(), String.join(",", row.roles()), row.issued(), ends, row.state());
+            row.id(),
+            row.name(),
+            String.join(",", row.roles()),
+            row.issued(),
+            ends,
+            row.state(),
+            row.apps() == null ? "(all)" : String.join(",", row.apps()));
       } else {
         table.add(row.id(), row.name(), row.kind(), row.issued(), row.state());
       }

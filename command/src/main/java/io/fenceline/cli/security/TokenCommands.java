@@ -1,5 +1,6 @@
 package io.fenceline.cli.security;
 
+import io.fenceline.api.Apps;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
@@ -65,6 +66,12 @@ public final class TokenCommands {
     List<String> roles = List.of();
 
     @Option(
+        names = "--app",
+        paramLabel = "APP",
+        description = "Confine it to this app. Repeat it for each. Default: all apps.")
+    List<String> apps = List.of();
+
+    @Option(
         names = "--out",
         paramLabel = "DIR",
         description = "Do not print it, but make a new directory that works as a client's --dir.")
@@ -84,7 +91,10 @@ public final class TokenCommands {
       ClusterFiles files = directory.open();
       Token token =
           files.issueToken(
-              name, roles.stream().map(Role::parse).collect(Collectors.toSet()), lifetime);
+              name,
+              roles.stream().map(Role::parse).collect(Collectors.toSet()),
+              apps.isEmpty() ? Apps.ALL : Apps.only(apps),
+              lifetime);
       if (out == null) {
         note("Issued " + token);
         print(Map.of("id", token.id(), "token", token.text()), token::text);

@@ -201,11 +201,17 @@ public record ClusterFiles(Path directory) {
   }
 
   public Token issueToken(String name, Set<Role> roles, Duration lifetime) throws IOException {
+    return issueToken(name, roles, Apps.ALL, lifetime);
+  }
+
+  public Token issueToken(String name, Set<Role> roles, Apps apps, Duration lifetime)
+      throws IOException {
     if (roles.contains(Role.JOIN)) {
       throw new IllegalArgumentException("a join token comes from 'fenceline credential invite'");
     }
     Token token =
-        Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE)).issue(name, roles, Instant.now(), lifetime);
+        Tokens.read(secret(NodeKeys.TOKEN_KEY_FILE))
+            .issue(name, roles, apps, Instant.now(), lifetime);
     issued().add(token);
     return token;
   }

@@ -6,6 +6,7 @@ import static io.fenceline.api.http.ApiLimits.STREAM_WINDOW_BYTES;
 import io.fenceline.api.endpoint.AdminEndpoints;
 import io.fenceline.api.endpoint.AuditEndpoints;
 import io.fenceline.api.endpoint.BundleEndpoints;
+import io.fenceline.api.endpoint.Confinement;
 import io.fenceline.api.endpoint.ConsentRecordEndpoints;
 import io.fenceline.api.endpoint.Cosigning;
 import io.fenceline.api.endpoint.CredentialEndpoints;
@@ -98,7 +99,8 @@ final class HttpApi implements AutoCloseable {
     Gauge.builder(
             "fenceline.credentials.in.trouble", () -> credentials.list(List.of(node)).inTrouble())
         .register(registry);
-    LogClient log = new LogClient(service);
+    LogClient log =
+        new LogClient(service, new Confinement(service, history, pool("confinement", 1)));
     HistoryReader receipts = new HistoryReader(log, history, pool("receipts", 2));
     // Each kind of slow read has its own threads, so that none holds up a revoke's reply or a
     // proof.

@@ -34,6 +34,7 @@ public record IssueRecord(Path directory) {
    * @param kind {@link #TOKEN}, {@link #HOST}, {@link #NODE} or {@link #FEEDER}
    * @param issued an RFC 3339 time
    * @param ends when a token ends unless it is renewed. Format 1 and credentials have none.
+   * @param apps those to which a token is confined, if it is
    */
   public record Entry(
       int format,
@@ -42,22 +43,34 @@ public record IssueRecord(Path directory) {
       String name,
       List<String> roles,
       String issued,
-      @Nullable String ends) {}
+      @Nullable String ends,
+      @Nullable List<String> apps) {}
 
   /** Is on disk when it returns, so call it before the secret is handed out. */
   void add(Token token) throws IOException {
-    add(token.id(), TOKEN, token.name(), token.roles(), token.ends().toString());
+    add(token.id(), TOKEN, token.name(), token.roles(), token.ends().toString(), token.apps());
   }
 
   void add(String id, String kind, String name) throws IOException {
-    add(id, kind, name, Set.of(), null);
+    add(id, kind, name, Set.of(), null, Apps.ALL);
   }
 
-  private void add(String id, String kind, String name, Set<Role> roles, @Nullable String ends)
+  private void add(
+      String id, String kind, String name, Set<Role> roles, @Nullable String ends, Apps apps)
       throws IOException {
     String now = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     List<String> roleNames = roles.stream().sorted().map(Role::toString).toList();
-    byte[] json = ApiProtocol.encode(new Entry(FORMAT, id, kind, name, roleNames, now, ends));
+    byte[] json =
+        ApiProtocol.encode(
+            new Entry(
+                FORMAT,
+                id,
+                kind,
+                name,
+                roleNames,
+                now,
+                ends,
+                apps.isConfined() ? apps.names() : null));
     DurableFiles.write(directory.resolve(id + ".json"), json, DurableFiles.OWNER_ONLY);
   }
 

@@ -14,7 +14,7 @@ import java.util.Set;
  * @param text the secret that its holder sends
  */
 public record Token(
-    String id, String name, Set<Role> roles, Instant starts, Instant ends, String text) {
+    String id, String name, Set<Role> roles, Apps apps, Instant starts, Instant ends, String text) {
   public Token {
     roles = Set.copyOf(roles);
   }

@@ -25,11 +25,15 @@ import java.util.Set;
  * Issues and checks a cluster's API tokens. A token is {@code flt2~id~name~roles~starts~ends~mac},
  * where the MAC is HMAC-SHA-256 of the rest, so every node knows a new token without being told.
  * One from 0.1.0 starts {@code flt1}, and has no times.
+ *
+ * <p>A token that is confined to some apps is {@code flt3~id~name~roles~apps~starts~ends~mac}. A
+ * node that does not know of confinement refuses that prefix, where it would ignore an added claim.
  */
 public final class Tokens {
   public static final Duration LIFETIME = Duration.ofDays(365);
 
   private static final String VERSION = "flt2";
+  private static final String CONFINED_VERSION = "flt3";
   private static final String ENDLESS_VERSION = "flt1";
   private static final String KEY_HEADING = "fenceline-token-key-1 ";
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -63,6 +67,11 @@ public final class Tokens {
 
   /** Makes a new token. {@link ClusterFiles#issueToken} also records it. */
   public Token issue(String name, Set<Role> roles, Instant now, Duration lifetime) {
+    return issue(name, roles, Apps.ALL, now, lifetime);
+  }
+
+  /** The same, for some apps. */
+  public Token issue(String name, Set<Role> roles, Apps apps, Instant now, Duration lifetime) {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
       throw new IllegalArgumentException(
           "a token's name is 1 to 64 letters, digits, dots, dashes and underscores");
@@ -70,35 +79,38 @@ public final class Tokens {
     if (roles.isEmpty()) {
       throw new IllegalArgumentException("a token needs at least one role");
     }
-    return make(ids.from(randomHex(16)), name, roles, now, lifetime);
+    return make(ids.from(randomHex(16)), name, roles, apps, now, lifetime);
   }
 
   /** A join token for any number of hosts. Its name is a pattern of theirs, which no other has. */
   public Token issueForPool(String pool, Instant now, Duration lifetime) {
-    return make(ids.from(randomHex(16)), pool + "-*", Set.of(Role.JOIN), now, lifetime);
+    return make(ids.from(randomHex(16)), pool + "-*", Set.of(Role.JOIN), Apps.ALL, now, lifetime);
   }
 
   /** The same token with a later end, once half of its life is over. Until then, itself. */
   public Token renew(Token token, Instant now) {
     boolean due =
         !token.isEndless() && now.isAfter(token.starts().plus(token.lifetime().dividedBy(2)));
-    return due ? make(token.id(), token.name(), token.roles(), now, token.lifetime()) : token;
+    return due
+        ? make(token.id(), token.name(), token.roles(), token.apps(), now, token.lifetime())
+        : token;
   }
 
-  private Token make(String id, String name, Set<Role> roles, Instant now, Duration lifetime) {
+  private Token make(
+      String id, String name, Set<Role> roles, Apps apps, Instant now, Duration lifetime) {
     Instant starts = now.truncatedTo(ChronoUnit.SECONDS);
     Instant ends = starts.plusSeconds(lifetime.toSeconds());
     String roleNames = roles.stream().sorted().map(Role::toString).collect(joining("+"));
     String claims =
         String.join(
             "~",
-            VERSION,
+            apps.isConfined() ? CONFINED_VERSION : VERSION,
             id,
             name,
-            roleNames,
+            apps.isConfined() ? roleNames + "~" + apps.claim() : roleNames,
             "" + starts.getEpochSecond(),
             "" + ends.getEpochSecond());
-    return new Token(id, name, roles, starts, ends, claims + "~" + sign(claims));
+    return new Token(id, name, roles, apps, starts, ends, claims + "~" + sign(claims));
   }
 
   /**
@@ -109,9 +121,10 @@ public final class Tokens {
    */
   public Token check(String text) {
     boolean endless = text.startsWith(ENDLESS_VERSION + "~");
-    if (!endless && !text.startsWith(VERSION + "~")) {
+    boolean confined = text.startsWith(CONFINED_VERSION + "~");
+    if (!endless && !confined && !text.startsWith(VERSION + "~")) {
       throw UNAUTHENTICATED.because(
-          "that is not a token of format version 1 or 2: those start flt1~ or flt2~");
+          "that is not a token of format version 1 to 3: those start flt1~, flt2~ or flt3~");
     }
     int end = text.lastIndexOf('~');
     String claims = text.substring(0, end);
@@ -121,10 +134,14 @@ public final class Tokens {
     }
     String[] parts = claims.split("~", -1);
     Set<Role> roles = Arrays.stream(parts[3].split("\\+", -1)).map(Role::parse).collect(toSet());
-    Instant starts = endless ? Instant.EPOCH : Instant.ofEpochSecond(Long.parseLong(parts[4]));
+    Apps apps = confined ? Apps.ofClaim(parts[4]) : Apps.ALL;
+    Instant starts =
+        endless ? Instant.EPOCH : Instant.ofEpochSecond(Long.parseLong(parts[parts.length - 2]));
     Instant ends =
-        endless ? CertificateTerms.NO_END : Instant.ofEpochSecond(Long.parseLong(parts[5]));
-    return new Token(parts[1], parts[2], roles, starts, ends, text);
+        endless
+            ? CertificateTerms.NO_END
+            : Instant.ofEpochSecond(Long.parseLong(parts[parts.length - 1]));
+    return new Token(parts[1], parts[2], roles, apps, starts, ends, text);
   }
 
   /** The name that a token claims, for a holder who has no key to check it with. */

@@ -8,13 +8,15 @@ info:
 
     Unknown fields and parameters are refused. Every reply has the header `Fenceline-Leads`, which is
     `true` from the leader; a client that stays with the leader saves a hop. Each operation's
-    `security` lists the roles, of which a token needs one.
+    `security` lists the roles, of which a token needs one. A token that is confined to some
+    apps may use only the operations that have `x-confined`, and only for its apps.
 servers:
   - url: https://localhost:7403
 paths:
   /v1/revokes:
     post:
       operationId: revoke
+      x-confined: true
       summary: Revoke a grant, or all grants of a patient, of an app or of the two
       description: |
         With `Accept: application/jsonl` the reply is streamed: an `Accepted` line as soon as the
@@ -55,6 +57,7 @@ paths:
   /v1/revokes/batch:
     post:
       operationId: revokeBatch
+      x-confined: true
       summary: Revoke many targets, all or none
       description: Target i gets the receipt `first + i`. It streams as a single revoke does.
       security: [token: [revoke]]
@@ -96,6 +99,7 @@ paths:
   /v1/revokes/preview:
     post:
       operationId: previewRevokes
+      x-confined: true
       summary: What revoking these targets, in order, would end now
       security: [token: [revoke]]
       requestBody:
@@ -120,6 +124,7 @@ paths:
   /v1/calls:
     post:
       operationId: streamCalls
+      x-confined: true
       summary: Many single revokes, grants and lookups on one request
       description: |
         The request may stay open. Each line is `N revoke KEY JSON`, `N grant JSON` or `N lookup JSON`:
@@ -160,6 +165,7 @@ paths:
   /v1/grants:
     post:
       operationId: grant
+      x-confined: true
       summary: Grant, or grant again after a revoke
       description: If the grant is in another epoch, the 409 problem has the current `epoch`. An end that has passed gives 400.
       security: [token: [grant]]
@@ -179,6 +185,7 @@ paths:
   /v1/grants/batch:
     post:
       operationId: grantBatch
+      x-confined: true
       summary: Grant many
       security: [token: [grant]]
       parameters:
@@ -208,6 +215,7 @@ paths:
   /v1/grants/list:
     post:
       operationId: listGrants
+      x-confined: true
       summary: All that a patient has ever granted, to every app or to one
       security: [token: [grant], token: [lookup], token: [audit]]
       requestBody:
@@ -316,6 +324,7 @@ paths:
   /v1/lookups:
     post:
       operationId: lookUp
+      x-confined: true
       summary: A grant's epoch and ticket
       security: [token: [grant], token: [lookup]]
       requestBody:
@@ -331,6 +340,7 @@ paths:
   /v1/lookups/batch:
     post:
       operationId: lookUpBatch
+      x-confined: true
       summary: Many grants' epochs and tickets
       security: [token: [grant], token: [lookup]]
       requestBody:
@@ -358,6 +368,7 @@ paths:
   /v1/receipts/{id}:
     get:
       operationId: receipt
+      x-confined: true
       summary: A receipt
       description: The role `revoke` reads only receipts whose requester is the token's name.
       security: [token: [audit], token: [revoke]]
@@ -379,6 +390,7 @@ paths:
   /v1/roll-calls/{id}:
     get:
       operationId: rollCall
+      x-confined: true
       summary: Which components themselves confirmed a revoke
       description: |
         It waits up to 2 s for the roll call, and then says 503. The role `revoke` reads only those of
@@ -395,6 +407,7 @@ paths:
   /v1/completion:
     get:
       operationId: completion
+      x-confined: true
       summary: Whether a range of receipts is complete
       security: [token: [audit], token: [revoke]]
       parameters:
@@ -410,6 +423,7 @@ paths:
   /v1/standings/{id}:
     get:
       operationId: standing
+      x-confined: true
       summary: The hosts on which a revoke has yet to take effect
       description: It is no receipt. The role `revoke` reads only those whose requester is the token's name.
       security: [token: [audit], token: [revoke]]
@@ -442,6 +456,7 @@ paths:
   /v1/summary:
     get:
       operationId: summary
+      x-confined: true
       summary: What up to 10,000 receipts come to
       description: The role `revoke` sums up only receipts whose requester is the token's name.
       security: [token: [audit], token: [revoke]]
@@ -457,6 +472,7 @@ paths:
   /v1/holds:
     post:
       operationId: hold
+      x-confined: true
       summary: Stop a grant, a patient or an app without ending it
       description: |
         The target is as for a revoke, and a whole app needs the role `admin` as well. The receipt's id is the hold's.
@@ -491,6 +507,7 @@ paths:
   /v1/holds/lift:
     post:
       operationId: lift
+      x-confined: true
       summary: Close one hold or bar
       description: |
         One that an `admin` placed needs that role as well. A repeat gives the first receipt, or `not-done` if the
@@ -517,6 +534,7 @@ paths:
   /v1/holds/revoke:
     post:
       operationId: revokeHeld
+      x-confined: true
       summary: Turn a hold into a revoke of its target
       description: |
         It needs the same roles as a lift. A repeat gives the first receipt, or `not-done` if the hold was lifted.
@@ -544,6 +562,7 @@ paths:
   /v1/bars:
     post:
       operationId: bar
+      x-confined: true
       summary: Revoke a whole app, and refuse it new grants
       description: |
         It needs the role `admin` as well. The bar is a hold whose id is the receipt's, and is lifted like any other.
@@ -616,6 +635,7 @@ paths:
   /v1/searches:
     post:
       operationId: search
+      x-confined: true
       summary: Find receipts
       description: |
         A search for a patient also finds the revokes of whole apps that ended a grant of that patient.
@@ -724,6 +744,7 @@ paths:
   /v1/registry:
     get:
       operationId: registry
+      x-confined: true
       summary: The components of a registry version
       security: [token: [audit], token: [monitor]]
       parameters:
@@ -794,6 +815,7 @@ paths:
   /v1/checkpoint:
     get:
       operationId: checkpoint
+      x-confined: true
       summary: A signed checkpoint of the history
       security: [token: [audit]]
       responses:
@@ -811,6 +833,7 @@ paths:
   /v1/consistency:
     get:
       operationId: consistency
+      x-confined: true
       summary: Proof that one checkpoint's history extends another's
       security: [token: [audit]]
       parameters:
@@ -898,6 +921,7 @@ paths:
   /v1/tokens/renewal:
     post:
       operationId: renewToken
+      x-confined: true
       summary: Renew the caller's token
       description: The renewal has the same id and lasts as long again. Until half of its life is over, the answer is the token itself.
       security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
@@ -1087,6 +1111,7 @@ paths:
   /v1/restores:
     get:
       operationId: restores
+      x-confined: true
       summary: The times between which restores and recoveries have dropped the history
       security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
       responses:

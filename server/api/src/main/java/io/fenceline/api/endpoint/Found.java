@@ -1,5 +1,6 @@
 package io.fenceline.api.endpoint;
 
+import io.fenceline.api.Token;
 import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.history.Page;
@@ -22,5 +23,10 @@ record Found(
   Found with(List<Hold.Closed> since) {
     return new Found(
         receipts, next, grants, unaffectedBy, perhapsUnaffectedBy, since.isEmpty() ? null : since);
+  }
+
+  Found shownTo(Token token) {
+    List<Receipt> shown = receipts.stream().map(one -> Confinement.shown(token, one)).toList();
+    return new Found(shown, next, grants, unaffectedBy, perhapsUnaffectedBy, closed);
   }
 }

@@ -28,12 +28,12 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Submits requests to the log, and turns its rejections into the API's refusals. */
-public record LogClient(Service service) {
+public record LogClient(Service service, Confinement confinement) {
   private static final int OVERLOADED_RETRY_MILLIS = 50;
   private static final int CALL_KEY_BYTES = 16;
 
   Future<Answer> submit(ApiCall call, Request.Builder request) {
-    return checked(call, call.await(service.submit(request.build(), call.token().id())));
+    return checked(call, call.await(confinement.submit(call.token(), request.build())));
   }
 
   /** The call's idempotency key, or nothing. Throws a refusal if it is malformed. */
@@ -69,12 +69,13 @@ public record LogClient(Service service) {
 
   /** Makes a large request, and hands it to the log, without using the event loop. */
   Future<Answer> submit(ApiCall call, Executor workers, Supplier<Request.Builder> request) {
-    String token = call.token().id();
+
     return checked(
         call,
         call.await(
             CompletableFuture.completedFuture(request)
-                .thenComposeAsync(made -> service.submit(made.get().build(), token), workers)));
+                .thenComposeAsync(
+                    made -> confinement.submit(call.token(), made.get().build()), workers)));
   }
 
   private static Future<Answer> checked(ApiCall call, Future<Answer> answered) {

@@ -189,6 +189,7 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
   }
 
   static void checkReader(Token token, Receipt receipt) {
+    Confinement.admit(token, receipt);
     if (!token.roles().contains(Role.AUDIT) && !token.name().equals(receipt.requester())) {
       throw FORBIDDEN.because(
           "receipt " + receipt.id() + " has another requester, so it needs the role audit");

@@ -186,7 +186,7 @@ public record RevokeEndpoints(
         ? FORBIDDEN.because(
             "a target without a patient is a whole app, and revoking or holding one needs the role admin as well, which the %s lacks"
                 .formatted(call.token()))
-        : null;
+        : call.token().apps().refusal(target.getApp());
   }
 
   private static Request.Builder naming(

@@ -50,10 +50,11 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
         .map(body -> query(RequestReader.fields(body, SEARCH_FIELDS)))
         .compose(query -> find(call, query))
         .compose(found -> closed(call, found.receipts()).map(found::with))
-        .compose(found -> call.offload(workers, () -> Reply.json(found)));
+        .compose(found -> call.offload(workers, () -> Reply.json(found.shownTo(call.token()))));
   }
 
   private Future<Found> find(ApiCall call, Query query) {
+    call.token().apps().require(query.target().app());
     if (!query.target().patient().isEmpty()) {
       return about(call, query.target().patient(), patient -> patient.search(query));
     }

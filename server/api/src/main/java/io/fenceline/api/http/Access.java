@@ -9,6 +9,7 @@ import com.google.common.base.Throwables;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
 import io.fenceline.api.Tokens;
+import io.fenceline.api.endpoint.Confinement;
 import io.fenceline.log.LogNode;
 import io.fenceline.log.Service;
 import io.vertx.core.Future;
@@ -58,6 +59,7 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
                   endpoint.roles().stream().sorted().map(Role::toString).collect(joining(" or ")),
                   token));
     }
+    Confinement.admit(token, endpoint.label());
     // A node that is out of touch may have missed a withdrawal, so it shows nothing of any patient.
     if (endpoint.kind() != RequestKind.MONITOR && !service.inTouch()) {
       throw unavailable("this node is not in touch with a leader; try another");

@@ -1,0 +1,294 @@
+package io.fenceline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Revocation;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Receipt;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A token for the app "ward" has every role, and all that it must not learn of says "secret". */
+class ConfinedTokenTest extends OnThreeNodes {
+  private static final String OWN = "{'patient':'ann','app':'ward','scope':'labs'}";
+  private static final String OTHER = "{'patient':'ann','app':'secret-app','scope':'labs'}";
+
+  private static Http ward;
+  private static long ownReceipt;
+  private static long otherReceipt;
+  private static long otherHold;
+
+  /** One operation's request within the token's apps, and those that reach beyond them. */
+  private record Probe(String allowed, List<String> refused) {
+    static Probe of(String allowed, String... refused) {
+      return new Probe(allowed, List.of(refused));
+    }
+  }
+
+  @BeforeAll
+  static void fill() throws IOException {
+    ward = http.as(issue("hospital", "ward", "caf\u00e9 ~+").text());
+    http.send("PUT", "/v1/fleet-upgraded", "");
+    for (String grant : List.of(OWN, OTHER, OTHER.replace("ann", "secret-patient"))) {
+      http.post("/v1/grants", grant);
+    }
+    ownReceipt = id(ward.post("/v1/revokes?wait=9s", "{'patient':'bob','app':'ward'}"));
+    otherReceipt =
+        id(http.post("/v1/revokes?wait=9s&case=secret-case", "{'patient':'secret-patient'}"));
+    otherHold =
+        Awaitility.await()
+            .atMost(Cluster.START)
+            .until(() -> hold(http, "'patient':'secret-patient','app':'secret-app'"), id -> id > 0);
+  }
+
+  @Test
+  void everyOperationIsEitherClosedOrKeptWithinTheApps() {
+    Map<String, Probe> probes = probes();
+    List<String> open = new ArrayList<>();
+    for (Contract.Operation operation : Contract.operations()) {
+      if (operation.spec().has("x-confined")) {
+        open.add(operation.label());
+        Probe probe = probes.get(operation.label());
+        assertThat(probe).as("the probe of %s", operation.label()).isNotNull();
+        probe.refused().forEach(request -> assertRefused(send(operation, request)));
+        Http.Response allowed = send(operation, probe.allowed());
+        assertThat(allowed.status()).as(allowed.raw().body()).isBetween(200, 202);
+        assertThat(allowed.raw().body()).doesNotContain("secret");
+      } else if (operation.spec().path("security").toString().contains("[\"")) {
+        Http.Response closed = send(operation, operation.path().contains("{") ? "1 " : " ");
+        assertThat(closed.status()).as(operation.label()).isEqualTo(403);
+      }
+    }
+    assertThat(open).containsExactlyInAnyOrderElementsOf(probes.keySet());
+    assertThat(http.post("/v1/lookups", OTHER).json().has("ticket")).isTrue();
+    assertThat(http.post("/v1/holds/list", "{}").json().get("holds").findValues("id"))
+        .map(JsonNode::asLong)
+        .contains(otherHold);
+  }
+
+  /** Each request is what follows the path, a space, and the body. */
+  private static Map<String, Probe> probes() {
+    Map<String, Probe> all = new HashMap<>();
+    String gone = "{'patient':'cat','app':'ward'}";
+    String why = ",'case':'c','reason':'r'}";
+    for (String path : List.of("grants", "lookups")) {
+      all.put("POST /v1/" + path, Probe.of(" " + OWN, " " + OTHER));
+      all.put(
+          "POST /v1/" + path + "/batch",
+          Probe.of(" {'grants':[" + OWN + "]}", " {'grants':[" + OWN + "," + OTHER + "]}"));
+    }
+    all.put(
+        "POST /v1/grants/list",
+        Probe.of(" {'patient':'ann'}", " {'patient':'ann','app':'secret-app'}"));
+    all.put(
+        "POST /v1/revokes",
+        Probe.of(" " + gone, " " + OTHER, " {'patient':'ann'}", " {'app':'secret-app'}"));
+    for (String path : List.of("batch", "preview")) {
+      all.put(
+          "POST /v1/revokes/" + path,
+          Probe.of(
+              " {'targets':[" + gone + "]}",
+              " {'targets':[" + gone + "," + OTHER + "]}",
+              " {'targets':[{'patient':'ann'}]}"));
+    }
+    all.put("POST /v1/calls", Probe.of(" 1 lookup " + OWN + "\n"));
+    all.put(
+        "POST /v1/holds",
+        Probe.of(
+            " {'patient':'cat','app':'ward'" + why,
+            " {'patient':'ann'" + why,
+            " {'app':'secret-app'" + why));
+    all.put(
+        "POST /v1/bars", Probe.of(" {'app':'caf\u00e9 ~+'" + why, " {'app':'secret-app'" + why));
+    for (String path : List.of("lift", "revoke")) {
+      all.put(
+          "POST /v1/holds/" + path,
+          Probe.of(
+              " {'hold':" + hold(ward, "'app':'ward','patient':'to-" + path + "'") + "}",
+              " {'hold':" + otherHold + "}",
+              " {'hold':" + otherReceipt + "}",
+              " {'hold':99999999}"));
+    }
+    all.put(
+        "POST /v1/searches",
+        Probe.of(
+            " {'app':'ward','include':'holds'}",
+            " {}",
+            " {'patient':'ann'}",
+            " {'case':'secret-case'}",
+            " {'app':'secret-app'}"));
+    for (String path : List.of("receipts", "roll-calls", "standings")) {
+      all.put(
+          "GET /v1/" + path + "/{id}",
+          Probe.of(ownReceipt + " ", otherReceipt + " ", otherHold + " "));
+    }
+    String range = "?first=" + ownReceipt + "&last=";
+    all.put("GET /v1/summary", Probe.of(range + ownReceipt + " ", range + otherReceipt + " "));
+    all.put("GET /v1/completion", Probe.of(range + otherReceipt + " "));
+    all.put("GET /v1/consistency", Probe.of("?from=1&to=1 "));
+    for (String path : List.of("registry", "checkpoint", "restores")) {
+      all.put("GET /v1/" + path, Probe.of(" "));
+    }
+    all.put("POST /v1/tokens/renewal", Probe.of(" "));
+    return all;
+  }
+
+  @Test
+  void eachLineOfAStreamIsJudged() {
+    String lines =
+        "1 lookup %s\n2 grant %<s\n3 revoke - %<s\n4 revokes {'revokes':[%<s]}\n".formatted(OTHER);
+
+    assertThat(ward.post("/v1/calls", lines).raw().body().lines())
+        .filteredOn(line -> line.contains("confined to"))
+        .hasSize(4);
+    assertThat(http.post("/v1/lookups", OTHER).json().has("ticket")).isTrue();
+  }
+
+  @Test
+  void theOthersInARefusedRevokesGroupAreAccepted() throws IOException {
+    FencelineClient partner = cluster.client(cluster.files.profile().withToken(ward.token()));
+
+    List<Revocation<Receipt>> burst =
+        IntStream.range(0, 99)
+            .mapToObj(i -> Grant.of("p" + i, i % 3 == 0 ? "coach" : "ward", "labs").target())
+            .map(partner::revoke)
+            .toList();
+
+    for (int i = 0; i < burst.size(); i++) {
+      if (i % 3 == 0) {
+        assertThatThrownBy(burst.get(i)::await).hasMessageContaining("confined to");
+      } else {
+        assertThat(burst.get(i).await().target().app()).isEqualTo("ward");
+      }
+    }
+  }
+
+  @Test
+  void aPatientOfOtherAppsLooksLikeNoPatient() {
+    http.post("/v1/grants", OTHER.replace("ann", "Patient/dan"));
+
+    for (String path : List.of("grants/list", "searches")) {
+      for (String known : List.of("Patient/dan", "dan")) {
+        String body = "{'patient':'%s'" + (path.equals("searches") ? ",'app':'ward'}" : "}");
+        assertThat(ward.post("/v1/" + path, body.replace("%s", known)).json())
+            .isEqualTo(ward.post("/v1/" + path, body.replace("%s", "nobody")).json());
+      }
+    }
+  }
+
+  @Test
+  void aSearchShowsAWholePatientsRevokeWithoutItsCountOrCase() {
+    http.post("/v1/grants", OWN.replace("ann", "eve"));
+    http.post("/v1/grants", OTHER.replace("ann", "eve"));
+    long id = id(http.post("/v1/revokes?case=secret-case&wait=9s", "{'patient':'eve'}"));
+
+    Http.Response found = ward.post("/v1/searches", "{'patient':'eve','app':'ward'}");
+
+    assertThat(found.json().at("/receipts/0/id").asLong()).isEqualTo(id);
+    assertThat(found.json().at("/receipts/0").has("ended")).isFalse();
+    assertThat(found.raw().body()).doesNotContain("secret");
+  }
+
+  @Test
+  void itCannotLiftWhatAnOperatorPutOnItsApp() throws IOException {
+    Http breached = http.as(issue("vendor", "diary").text());
+    long bar = id(http.post("/v1/bars", "{'app':'diary','case':'c','reason':'r'}"));
+
+    assertRefused(breached.post("/v1/holds/lift", "{'hold':" + bar + "}"));
+    assertThat(
+            breached
+                .post("/v1/lookups", OWN.replace("ward", "diary"))
+                .json()
+                .at("/hold/id")
+                .asLong())
+        .isEqualTo(bar);
+  }
+
+  @Test
+  void itCannotAskHowAnotherAppsHoldWasClosedOrUseAnothersKey() {
+    assertRefused(ward.post("/v1/grants", OWN.replace("}", ",'after':" + otherHold + "}")));
+    assertRefused(
+        ward.post(
+            "/v1/revokes/batch?key_owner=admin",
+            "{'targets':[{'patient':'cat','app':'ward'}]}",
+            "idempotency-key",
+            ApiProtocol.KEY_OF_FILES + "1"));
+  }
+
+  @Test
+  void anotherSpellingOfItsAppIsItsApp() {
+    assertThat(ward.post("/v1/lookups", OWN.replace("ward", "cafe\u0301 ~+")).status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aRenewalKeepsTheLimitAndNoEditRemovesIt() throws IOException {
+    Tokens tokens = NodeKeys.read(cluster.files.config("n1").keys()).tokens();
+    Token old =
+        tokens.issue(
+            "old",
+            Set.of(Role.LOOKUP),
+            Apps.only(List.of("ward")),
+            Instant.now().minus(Duration.ofDays(6)),
+            Duration.ofDays(10));
+
+    String renewed =
+        http.as(old.text()).post("/v1/tokens/renewal", "").json().get("token").asText();
+
+    assertThat(renewed).isNotEqualTo(old.text());
+    assertRefused(http.as(renewed).post("/v1/lookups", OTHER));
+    // A node of an earlier release takes only the prefixes flt1 and flt2.
+    assertThat(renewed).startsWith("flt3~");
+    String widened = renewed.replace("flt3~", "flt2~");
+    for (String edit : List.of(widened, widened.replace("~" + old.apps().claim(), ""))) {
+      assertThat(http.as(edit).post("/v1/lookups", OTHER).status()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void aListOfAppsThatIsEmptyOrTooLongIsRefused() {
+    assertThatThrownBy(() -> Apps.only(List.of())).hasMessageContaining("at least one");
+    assertThatThrownBy(() -> Apps.only(List.of(""))).hasMessageContaining("an app");
+    assertThatThrownBy(() -> Apps.only(IntStream.range(0, 999).mapToObj(i -> "app" + i).toList()))
+        .hasMessageContaining("several tokens");
+    assertThat(Apps.ALL.include(Targets.patient("ann").app())).isTrue();
+  }
+
+  private static Token issue(String name, String... apps) throws IOException {
+    return cluster.files.issueToken(name, Role.ORDINARY, Apps.only(List.of(apps)), Tokens.LIFETIME);
+  }
+
+  private static Http.Response send(Contract.Operation operation, String request) {
+    String[] parts = request.split(" ", 2);
+    return ward.send(
+        operation.method(), operation.path().replaceAll("\\{\\w+}", "") + parts[0], parts[1]);
+  }
+
+  private static long hold(Http caller, String target) {
+    return id(caller.post("/v1/holds?wait=9s", "{" + target + ",'case':'c','reason':'r'}"));
+  }
+
+  private static long id(Http.Response receipt) {
+    return receipt.json().path("id").asLong();
+  }
+
+  private static void assertRefused(Http.Response response) {
+    assertThat(response.status()).as(response.raw().toString()).isEqualTo(403);
+    assertThat(response.detail()).contains("confined to").doesNotContain("secret");
+  }
+}

@@ -3,11 +3,10 @@ package io.fenceline.log.core;
 import io.fenceline.base.Clock;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.feed.AgentSessions;
-import io.fenceline.log.feed.FanOutProbe;
-import io.fenceline.log.feed.FeedAdviser;
 import io.fenceline.log.feed.Forwarder;
 import io.fenceline.log.feed.GatherMeters;
 import io.fenceline.log.feed.Placement;
+import io.fenceline.log.feed.SlowFollower;
 import io.fenceline.log.intake.RequestPacer;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry;
@@ -46,6 +45,9 @@ final class Fleet {
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long ADVICE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** A host renews four times in this long, and only through its primary. */
+  private static final long FEEDING_NANOS = TimeUnit.MILLISECONDS.toNanos(1_000);
+
   private final String self;
   private final ReplicatedLog log;
   private final Clock clock;
@@ -58,12 +60,12 @@ final class Fleet {
   private final HostClockPoller clocks;
   private final Forwarder forwarder;
   private final AgentSessions agents;
-  private final FanOutProbe probe;
   private final GatherMeters meters;
-  private final FeedAdviser adviser;
+  private final SlowFollower adviser;
   private final RunningMedian roundCost = new RunningMedian(RequestPacer.LONGEST_INTERVAL_NANOS);
   private FeedAdvice advice = FeedAdvice.getDefaultInstance();
-  private Placement placement = Placement.of("", List.of(), 0, advice);
+  private Placement placement = Placement.of("", List.of(), 0, List.of());
+  private long followerFedNanos;
   private long farthestNanos;
   private long advisedNanos;
   private boolean owesMark;
@@ -92,10 +94,10 @@ final class Fleet {
         new HostClockPoller(
             setting.hostClocks(), clockId, setting.random(), this::toPeers, nowNanos);
     forwarder = new Forwarder(ledger, this::toLeader, nowNanos);
-    probe = new FanOutProbe(clockId + 1, nowNanos);
-    agents = new AgentSessions(ledger, forwarder, clocks, probe, this::hasLease, nowNanos);
+    agents = new AgentSessions(ledger, forwarder, clocks, nowNanos);
     meters = new GatherMeters(self, setting.meters(), nowNanos);
-    adviser = new FeedAdviser(self, probe, meters, nowNanos);
+    adviser = new SlowFollower(meters, nowNanos);
+    followerFedNanos = nowNanos;
     advisedNanos = nowNanos;
     lastChoresNanos = nowNanos;
   }
@@ -108,7 +110,7 @@ final class Fleet {
   void received(String node, PeerMessage message) {
     fromAgents(node, message);
     if (message.getFromAgentsCount() > 0) {
-      adviser.followerFeeds(clock.bootNanos());
+      followerFedNanos = clock.bootNanos();
     }
     if (message.getReached() != 0) {
       adviser.reached(node, message.getReached(), clock.bootNanos());
@@ -140,12 +142,7 @@ final class Fleet {
   }
 
   boolean isFedByFollowers() {
-    return adviser.followersFeed(clock.bootNanos());
-  }
-
-  private boolean hasLease(int table) {
-    HostState host = hosts.get(table);
-    return host != null && host.hasRenewedWithin(ledger.terms().leaseNanos(), lastChoresNanos);
+    return clock.bootNanos() - followerFedNanos < FEEDING_NANOS;
   }
 
   /** What the gathering usually takes, beyond the time that distance accounts for. */
@@ -158,7 +155,7 @@ final class Fleet {
     if (agents.feeds().hasPrimaries()) {
       meters.applied(ledger.position(), nowNanos);
     }
-    if (advice.getFollowersFeed() && FeedAdviser.isMark(ledger)) {
+    if (advice.getFollowersFeed() && SlowFollower.isMark(ledger)) {
       if (knownLeader.equals(self)) {
         adviser.marked(ledger.position(), nowNanos);
       } else {
@@ -184,7 +181,7 @@ final class Fleet {
   void leaderChanged(String leader, long term, long nowNanos) {
     knownLeader = leader;
     knownTerm = term;
-    adviser.followerFeeds(nowNanos);
+    followerFedNanos = nowNanos;
     announce(true, nowNanos);
   }
 
@@ -303,8 +300,11 @@ final class Fleet {
   private void advise(long nowNanos) {
     if (knownLeader.equals(self) && nowNanos - advisedNanos >= ADVICE_NANOS) {
       advisedNanos = nowNanos;
-      probe.step(agents.links(), nowNanos);
-      FeedAdvice next = adviser.advise(placement, nowNanos);
+      FeedAdvice next =
+          FeedAdvice.newBuilder()
+              .addAllSlow(adviser.judge(placement, nowNanos).stream().toList())
+              .setFollowersFeed(isFedByFollowers())
+              .build();
       if (!next.getSlowList().equals(advice.getSlowList())) {
         LOG.info(
             "{}: the followers that are too slow to feed hosts are {}", self, next.getSlowList());
@@ -333,7 +333,7 @@ final class Fleet {
       // In a cold start the agents are connected long before they are in the registry.
       int size = Math.max(hosts.all().size(), agents.links().size());
       Placement before = placement;
-      placement = Placement.of(knownLeader, log.nodes(), size, advice);
+      placement = Placement.of(knownLeader, log.nodes(), size, advice.getSlowList());
       agents.announce(
           state.build(), changed || !placement.hasSameParents(before), placement, nowNanos);
     }

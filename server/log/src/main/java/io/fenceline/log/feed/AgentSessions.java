@@ -24,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 
 /** The agents and feeders that are connected to this node, and the agents behind those feeders. */
 public final class AgentSessions {
@@ -37,8 +36,6 @@ public final class AgentSessions {
   private final Ledger ledger;
   private final Forwarder forwarder;
   private final HostClockPoller clocks;
-  private final FanOutProbe probe;
-  private final IntPredicate hasLease;
   private final Feeds feeds;
   private final Map<AgentConnection, Session> sessions = new LinkedHashMap<>();
   private final Set<AgentConnection> hosts = new LinkedHashSet<>();
@@ -47,15 +44,7 @@ public final class AgentSessions {
   /** A late Subscribe on a link that the agent has given up must not displace the live one. */
   private final Multimap<TableKey, Subscriber> primaries = ArrayListMultimap.create(0, 1);
 
-  public AgentSessions(
-      Ledger ledger,
-      Forwarder forwarder,
-      HostClockPoller clocks,
-      FanOutProbe probe,
-      IntPredicate hasLease,
-      long nowNanos) {
-    this.probe = probe;
-    this.hasLease = hasLease;
+  public AgentSessions(Ledger ledger, Forwarder forwarder, HostClockPoller clocks, long nowNanos) {
     this.ledger = ledger;
     this.clocks = clocks;
     this.forwarder = forwarder;
@@ -91,13 +80,10 @@ public final class AgentSessions {
       case SUBSCRIBE -> subscribe(session, new Subscriber(link, message.getSubscribe()));
       case UNSUBSCRIBE -> unsubscribe(session);
       case JOIN, AMEND, RENEW, REPORT -> forward(session, message, nowNanos);
-      case CLOCK_ANSWER -> {
-        if (!probe.answered(message.getClockAnswer().getQuestion(), nowNanos)) {
+      case CLOCK_ANSWER ->
           clocks
               .answered(link.host(), message.getClockAnswer(), nowNanos)
               .ifPresent(session::timed);
-        }
-      }
       case HELLO, NEW_KEY, CHILDREN, AVOID_NODE, KIND_NOT_SET ->
           refuse(link, "that message has no place here", false);
     }
@@ -166,9 +152,7 @@ public final class AgentSessions {
       if ((changed || session.isHeartbeatDue(intervalNanos, nowNanos)) && link.writable()) {
         session.announcedNanos = nowNanos;
         session.toldQuiet = quiet;
-        Placement.Role role =
-            session.roleOf(
-                state.getNode(), placement, () -> hasLease.test(session.tableNumber(ledger)));
+        Placement.Role role = session.roleOf(state.getNode(), placement);
         tell(
             session,
             frames.computeIfAbsent(new Heartbeat(role, quiet), kind -> frame(state, kind)),

@@ -6,7 +6,6 @@ import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.TableRow;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One link that has said Hello. */
@@ -31,7 +30,6 @@ final class Session {
 
   private @Nullable Placement placedBy;
   private Placement.Role role = Placement.Role.NONE;
-  private int placedWithShare;
   private int tableNumber;
   private long registryVersion = -1;
   private int withdrawals = -1;
@@ -64,17 +62,15 @@ final class Session {
   }
 
   /** An agent behind feeders is told only whether this path stays within its site. */
-  Placement.Role roleOf(String node, Placement placement, BooleanSupplier hasLease) {
+  Placement.Role roleOf(String node, Placement placement) {
     if (link instanceof ChildLink) {
       boolean near = !site.isEmpty() && site.equals(placement.sites().get(node));
       return near ? Placement.Role.PRIMARY : Placement.Role.NONE;
     }
-    int share = placement.leaderShare(link.isFeeder(), hasLease.getAsBoolean());
-    if (!placement.equals(placedBy) || share != placedWithShare) {
-      role = placement.roleOf(node, table.generation(), site, share);
+    if (!placement.equals(placedBy)) {
+      role = placement.roleOf(node, table.generation(), site, link.isFeeder());
     }
     placedBy = placement;
-    placedWithShare = share;
     return role;
   }
 

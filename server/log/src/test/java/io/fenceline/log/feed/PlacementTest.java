@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.fenceline.log.feed.Placement.Role;
-import io.fenceline.protocol.pb.FeedAdvice;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -18,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
   private static final List<String> FOLLOWERS = List.of("n2", "n3", "n4", "n5");
-  private static final FeedAdvice NO_ADVICE = FeedAdvice.getDefaultInstance();
   private final List<Long> generations = new SplittableRandom(1).longs(1_000).boxed().toList();
 
   @ParameterizedTest
@@ -79,7 +77,7 @@ class PlacementTest {
   void aHostIsFedFromItsOwnSiteOrElseFromTheLeaders(
       String site, int hosts, String primary, String backup) {
     var sites = Map.of("n1", "east", "n2", "central", "n3", "west", "n4", "east", "n5", "central");
-    Placement placement = new Placement("n1", sites, hosts, NO_ADVICE);
+    Placement placement = new Placement("n1", sites, hosts, List.of());
     for (long each : generations) {
       assertThat(nodeOf(placement, each, site, Role.PRIMARY)).matches(primary);
       assertThat(nodeOf(placement, each, site, Role.BACKUP)).matches(backup);
@@ -93,15 +91,13 @@ class PlacementTest {
   private static String nodeOf(long generation, int hosts, List<String> followers, Role role) {
     List<String> nodes = Stream.concat(Stream.of("n1"), followers.stream()).toList();
     return nodeOf(
-        new Placement("n1", Maps.toMap(nodes, _ -> ""), hosts, NO_ADVICE), generation, "", role);
+        new Placement("n1", Maps.toMap(nodes, _ -> ""), hosts, List.of()), generation, "", role);
   }
 
   private static String nodeOf(Placement placement, long generation, String site, Role role) {
     List<String> preferring =
         placement.sites().keySet().stream()
-            .filter(node ->
-                placement.roleOf(node, generation, site, placement.leaderShare(false, true))
-                    == role)
+            .filter(node -> placement.roleOf(node, generation, site, false) == role)
             .toList();
     assertThat(preferring).hasSize(1);
     return preferring.getFirst();

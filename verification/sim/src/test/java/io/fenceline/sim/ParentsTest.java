@@ -1,0 +1,115 @@
+package io.fenceline.sim;
+
+import static io.fenceline.sim.Timeline.MILLIS;
+import static io.fenceline.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A storm on machines that are short of CPU, none of which has failed. */
+class ParentsTest {
+  private static final long REVOKE_SPACING_NANOS = 4 * MILLIS;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void noFeederMovesWhileEveryNodeLosesTimeToOtherTenants(long seed) {
+    Fleet fleet = new Fleet(seed, 60, 6);
+    for (Node node : fleet.world.consensus.nodes) {
+      fleet.stutter(
+          node.run().program,
+          () -> fleet.time.span(MILLIS, 60 * MILLIS),
+          () -> fleet.time.span(10 * MILLIS, 200 * MILLIS));
+    }
+    fleet.storm(10);
+
+    assertThat(fleet.startsOver).as("links that started over").isZero();
+  }
+
+  @Test
+  void aFollowerThatIsStoppedHalfOfTheTimeLosesItsHosts() {
+    Fleet fleet = new Fleet(1, 60, 0);
+    NodeRun slow = fleet.follower().run();
+    fleet.storm(1);
+    assertThat(fleet.fed).containsAnyElementsOf(slow.connections());
+
+    fleet.stutter(slow.program, () -> 20 * MILLIS, () -> 20 * MILLIS);
+    fleet.storm(5);
+    fleet.fed.clear();
+    fleet.storm(3);
+
+    assertThat(fleet.fed).isNotEmpty().doesNotContainAnyElementsOf(slow.connections());
+  }
+
+  private static final class Fleet {
+    final Timeline time;
+    final World world;
+    final Set<Connection> fed = new HashSet<>();
+    int startsOver;
+    int rosters;
+    private int patients;
+
+    Fleet(long seed, int hosts, int feeders) {
+      time = new Timeline(seed, null);
+      world =
+          new World(
+              time,
+              new World.Shape(5, hosts, 1, LeaseTerms.DEFAULT, 1 << 16, 60 * SECONDS, feeders));
+      world.network.slowestNanos = MILLIS;
+      time.pass(8 * SECONDS);
+      world.onSent = this::count;
+    }
+
+    private void count(Connection link, ToAgent message) {
+      if (message.hasFeed()) {
+        fed.add(link);
+      }
+      startsOver += message.hasStartOver() ? 1 : 0;
+      rosters += message.hasRoster() ? 1 : 0;
+    }
+
+    Node follower() {
+      List<Node> nodes = world.consensus.nodes;
+      return nodes.get((nodes.indexOf(world.consensus.leadingNode()) + 1) % nodes.size());
+    }
+
+    void stutter(Program program, LongSupplier stoppedNanos, LongSupplier runningNanos) {
+      long stopped = stoppedNanos.getAsLong();
+      program.pause(stopped);
+      time.after(
+          stopped + runningNanos.getAsLong(), () -> stutter(program, stoppedNanos, runningNanos));
+    }
+
+    /** Returns once every receipt is complete. */
+    void storm(int seconds) {
+      long beganNanos = time.now();
+      int before = patients;
+      int revokes = (int) (seconds * SECONDS / REVOKE_SPACING_NANOS);
+      for (int i = 0; i < revokes; i++) {
+        var target = Client.target("patient" + patients++, "app", "read");
+        time.after(i * REVOKE_SPACING_NANOS, () -> world.client.revoke(List.of(target)));
+      }
+      List<Long> millis = new ArrayList<>();
+      for (; millis.size() < revokes; time.pass(MILLIS)) {
+        assertThat(time.now() - beganNanos).as("the wait").isLessThan((seconds + 10) * SECONDS);
+        while (before + millis.size() < world.receipts.count()
+            && world.receipts.get(before + millis.size() + 1).complete()) {
+          millis.add((time.now() - beganNanos - millis.size() * REVOKE_SPACING_NANOS) / MILLIS);
+        }
+      }
+      world.judge.safety();
+      millis.sort(null);
+      System.out.printf(
+          "p50 / p99 in ms: %d / %d. %d links started over, and %d hosts moved.%n",
+          millis.get(revokes / 2), millis.get(revokes * 99 / 100), startsOver, rosters);
+    }
+  }
+}

@@ -27,7 +27,7 @@ final class Attachment implements AutoCloseable {
   private final GuardMapping mapping;
   private final KernelTimer timer;
 
-  private Attachment(GuardOptions options, GuardMapping mapping) throws IOException {
+  Attachment(GuardOptions options, GuardMapping mapping) throws IOException {
     this.mapping = mapping;
     SharedMemory tableFile = mapping.table();
     SharedMemory slotFile = mapping.slot();
@@ -75,6 +75,11 @@ final class Attachment implements AutoCloseable {
 
   void sendFdStore() {
     mapping.sendFdStore();
+  }
+
+  /** For a rehearsal, which has nothing else to close. */
+  void closeTimer() {
+    timer.close();
   }
 
   /** Only once the core is drained. */

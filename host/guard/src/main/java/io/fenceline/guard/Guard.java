@@ -33,8 +33,8 @@ public interface Guard extends AutoCloseable {
   int MAX_OPEN_TICKETS = SlotLayout.MAX_OPEN_TICKETS;
 
   /**
-   * Registers a new incarnation of the component with the host's agent. It returns at once, even if
-   * the agent has yet to start; effects are refused until the first lease comes.
+   * Registers a new incarnation of the component with the host's agent. It does not wait for an
+   * agent that has yet to start; effects are refused until the first lease comes.
    *
    * @throws IllegalStateException if the options ask for the kernel timer where it cannot work
    */

@@ -50,6 +50,13 @@ final class GuardThread implements Runnable {
     return guardThread;
   }
 
+  /** For a rehearsal, which wakes the core itself. */
+  static GuardThread unstarted(GuardOptions options, Attachment attachment) {
+    GuardThread guardThread = new GuardThread(options, new AtomicInteger(), () -> {});
+    guardThread.current = attachment;
+    return guardThread;
+  }
+
   @Nullable Attachment current() {
     return current;
   }

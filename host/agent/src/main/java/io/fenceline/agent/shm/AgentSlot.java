@@ -290,9 +290,7 @@ public final class AgentSlot {
 
   /** Grants a lease. The caller measured {@code leftNanos} after it read that request. */
   public void answer(long serial, long tablePosition, long leftNanos) {
-    CheckedWords.write(memory, SlotLayout.ANSWER_POSITION, id, tablePosition);
-    CheckedWords.write(
-        memory, SlotLayout.ANSWER_MICROS, CheckedWords.hash(id, serial), leftNanos / 1_000);
+    SlotLayout.writeAnswer(memory, id, serial, tablePosition, leftNanos);
   }
 
   private long read(long offset, long max) throws DamagedFileException {

@@ -8,9 +8,7 @@ import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
 import io.fenceline.guard.internal.shm.DamagedFileException;
-import io.fenceline.guard.internal.shm.EarlierTickets;
 import io.fenceline.guard.internal.shm.PackedWords;
-import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Storage;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
@@ -110,25 +108,7 @@ public final class TableWriter {
   public static TableWriter create(Memory memory, Storage storage, long generation)
       throws IOException {
     storage.allocate(0, TableLayout.HEADER_BYTES);
-    CheckedWords.put(memory, TableLayout.GENERATION, generation);
-    long[] zeroes = {
-      TableLayout.GENERATION_CHECK,
-      TableLayout.INCARNATION,
-      TableLayout.POSITION,
-      TableLayout.LEASE_SERIAL,
-      TableLayout.RECALLED,
-      TableLayout.STATE,
-      TableLayout.GRANTS,
-      TableLayout.APPS,
-      TableLayout.HIGHEST_EPOCH,
-      TableLayout.SUM_OF_CELLS,
-      TableLayout.DIGESTS + 8
-    };
-    for (long offset : zeroes) {
-      CheckedWords.write(memory, offset, generation, 0);
-    }
-    CheckedWords.write(memory, TableLayout.SLOT_FORMAT, generation, SlotLayout.FORMAT.version());
-    TableLayout.FORMAT.write(memory);
+    TableLayout.writeEmptyHeader(memory, generation);
     TableWriter writer = new TableWriter(memory, storage);
     writer.sumMayBeLow = false;
     return writer;
@@ -172,8 +152,7 @@ public final class TableWriter {
   }
 
   public void setCluster(long cluster) {
-    CheckedWords.put(memory, TableLayout.CLUSTER, cluster);
-    CheckedWords.write(memory, TableLayout.CLUSTER_CHECK, salt ^ cluster, 0);
+    TableLayout.writeCluster(memory, salt, cluster);
     hasCluster = true;
   }
 
@@ -184,12 +163,7 @@ public final class TableWriter {
   /** Writes them unless they are there, which also repairs damage. */
   public void setTags(TicketTags tags) {
     if (!tags.equals(table.storedTags())) {
-      CheckedWords.put(memory, TableLayout.TAGS, tags.key0());
-      CheckedWords.put(memory, TableLayout.TAGS + 8, tags.key1());
-      CheckedWords.put(memory, TableLayout.TAGS + 16, tags.untaggedBelow());
-      CheckedWords.put(memory, TableLayout.TAGS + 24, tags.untaggedThrough());
-      EarlierTickets.write(memory, tags.earlier());
-      CheckedWords.put(memory, TableLayout.TAGS_CHECK, table.checkOf(tags));
+      TableLayout.writeTags(memory, tags, table.checkOf(tags));
     }
   }
 

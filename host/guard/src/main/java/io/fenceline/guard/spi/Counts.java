@@ -1,6 +1,7 @@
 package io.fenceline.guard.spi;
 
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.core.Rehearsing;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,7 +32,12 @@ public enum Counts {
   }
 
   public void add(Refused why) {
-    listeners.forEach(listener -> listener.accept(why));
+    if (Rehearsing.isHere()) {
+      return;
+    }
+    for (Consumer<Refused> listener : listeners) {
+      listener.accept(why);
+    }
     of(why.reason()).increment();
   }
 

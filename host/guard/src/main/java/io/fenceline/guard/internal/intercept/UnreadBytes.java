@@ -97,7 +97,7 @@ public final class UnreadBytes {
    * A wait that is still shown when the process ends would hold its grant's receipt for a lease.
    */
   public static void endWaitsForWhatIsRead() {
-    WATCHED.forEach(each -> each.endWaits(false));
+    WATCHED.forEach(each -> each.endWaits(Duration.ZERO));
   }
 
   /** A revoke kills a child, and so ends its reading. */
@@ -158,7 +158,7 @@ public final class UnreadBytes {
 
   private synchronized void ended(Permit writer) {
     writers.remove(writer);
-    endWaits(false);
+    endWaits(Duration.ZERO);
     if (!finishIfDone()) {
       poll();
     }
@@ -171,10 +171,18 @@ public final class UnreadBytes {
           () -> {
             isLatePollDue = false;
             if (queue != null) {
-              LOOKS.execute(this::poll);
+              LOOKS.execute(this::lookLate);
             }
           },
           LATE_POLL_NANOS);
+    }
+  }
+
+  /** One look is enough while the writer's own permit is open. Polling would slow a busy host. */
+  private synchronized void lookLate() {
+    endWaits(SHORTEST_WAIT.plusNanos(LATE_POLL_NANOS));
+    if (!finishIfDone()) {
+      pollLate();
     }
   }
 
@@ -193,7 +201,7 @@ public final class UnreadBytes {
     if (Descriptors.beneath(watchedStream) == null) {
       writers.clear();
     }
-    endWaits(true);
+    endWaits(SHORTEST_WAIT);
     isPolling = !finishIfDone();
     if (isPolling) {
       lookAfter(Math.min(2 * pauseNanos, LAST_POLL_NANOS));
@@ -211,7 +219,8 @@ public final class UnreadBytes {
     return queue == null;
   }
 
-  private synchronized void endWaits(boolean renewsOthers) {
+  /** Of the waits that go on, it renews those that have less than {@code least} left. */
+  private synchronized void endWaits(Duration least) {
     LocalQueue copy = queue;
     if (copy == null) {
       return;
@@ -223,7 +232,8 @@ public final class UnreadBytes {
     writers.keySet().forEach(writer -> writing.add(new Owner(writer.guard(), writer.tickets())));
     for (var each = waits.entrySet().iterator(); each.hasNext(); ) {
       var wait = each.next();
-      if ((isRead && !writing.contains(wait.getKey())) || (renewsOthers && !renew(wait))) {
+      if ((isRead && !writing.contains(wait.getKey()))
+          || (!least.isZero() && !renew(wait, least))) {
         wait.getValue().close();
         ROOM.release(wait.getKey().tickets.size());
         each.remove();
@@ -232,9 +242,9 @@ public final class UnreadBytes {
   }
 
   /** Returns whether the wait goes on. */
-  private static boolean renew(Map.Entry<Owner, Permit> wait) {
+  private static boolean renew(Map.Entry<Owner, Permit> wait, Duration least) {
     Permit last = wait.getValue();
-    boolean due = last.abortedBy() == null && last.remaining().compareTo(SHORTEST_WAIT) < 0;
+    boolean due = last.abortedBy() == null && last.remaining().compareTo(least) < 0;
     Permit next = due ? begin(wait.getKey()) : null;
     if (next != null) {
       wait.setValue(next);

@@ -8,17 +8,18 @@ import org.jspecify.annotations.Nullable;
 /** A copy of the sending end of a pipe or of a Unix socket. One thread at a time. */
 public final class LocalQueue implements AutoCloseable {
   private static final int F_GETPIPE_SZ = 1032;
-  private static final int FIONREAD = 0x541b;
   private static final int SOL_SOCKET = 1;
   private static final int SO_DOMAIN = 39;
   private static final int AF_UNIX = 1;
 
   private final Descriptor end;
-  private final Poll poll = new Poll();
-  private final NativeBuffer count = new NativeBuffer(Integer.BYTES);
+
+  /** Only a pipe needs one. A socket's copy is made for each effect, so it allocates no more. */
+  private final @Nullable Poll poll;
 
   private LocalQueue(Descriptor end) {
     this.end = end;
+    poll = isPipe(end.number()) ? new Poll() : null;
   }
 
   public static boolean isOne(int descriptor) {
@@ -41,13 +42,11 @@ public final class LocalQueue implements AutoCloseable {
 
   /** Whether the reader has taken all that was written, or has gone. */
   public boolean isEmpty() {
-    if (!isPipe(end.number())) {
+    if (poll == null) {
       return SystemCalls.sendQueue(end.number()) <= 0;
     }
     poll.await(List.of(new LocalSocket(end)), 0);
-    return poll.hasEnded(0)
-        || Linux.IOCTL.call(end.number(), FIONREAD, count.address(), 0) != 0
-        || count.bytes.getInt(0) == 0;
+    return poll.hasEnded(0) || SystemCalls.unreadInPipe(end.number()) <= 0;
   }
 
   @Override

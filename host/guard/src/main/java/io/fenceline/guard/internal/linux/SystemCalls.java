@@ -18,6 +18,7 @@ public final class SystemCalls {
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int RLIMIT_LOCKS = 10;
   private static final int SIOCOUTQ = 0x5411;
+  private static final int FIONREAD = 0x541b;
   private static final int SHUT_RDWR = 2;
   private static final int SIGKILL = 9;
   private static final int SOCKADDR_BYTES = 128;
@@ -88,8 +89,19 @@ public final class SystemCalls {
 
   /** The bytes that a socket has not sent or has had no acknowledgement of, or -1. */
   public static int sendQueue(int socket) {
+    return count(socket, SIOCOUTQ);
+  }
+
+  /** The bytes that wait in a pipe, or -1. */
+  static int unreadInPipe(int pipe) {
+    return count(pipe, FIONREAD);
+  }
+
+  private static int count(int descriptor, int request) {
     NativeBuffer count = SOCKET_BUFFER.get();
-    return Linux.IOCTL.call(socket, SIOCOUTQ, count.address(), 0) == 0 ? count.bytes.getInt(0) : -1;
+    return Linux.IOCTL.call(descriptor, request, count.address(), 0) == 0
+        ? count.bytes.getInt(0)
+        : -1;
   }
 
   /** A socket option of up to that many bytes, or null if this descriptor has none such. */

@@ -124,6 +124,13 @@ public final class SlotLayout {
 
   private SlotLayout() {}
 
+  /** Grants the lease that was asked for under that serial. */
+  public static void writeAnswer(
+      Memory memory, long id, long serial, long tablePosition, long leftNanos) {
+    CheckedWords.write(memory, ANSWER_POSITION, id, tablePosition);
+    CheckedWords.write(memory, ANSWER_MICROS, CheckedWords.hash(id, serial), leftNanos / 1_000);
+  }
+
   /** An entry is three words: the grant plus one, or 0 if it is free; the app; the stamp. */
   public static long entry(int index) {
     return 1024 + 24L * index;

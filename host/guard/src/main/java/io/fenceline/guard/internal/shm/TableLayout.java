@@ -1,6 +1,7 @@
 package io.fenceline.guard.internal.shm;
 
 import io.fenceline.base.TicketTags;
+import io.fenceline.guard.internal.linux.Memory;
 
 /**
  * The table, format 1: a header page, room for every app's cell, then room for the grants' wide
@@ -79,6 +80,43 @@ public final class TableLayout {
   private static final long ROOM_A_WORD = 4L * PackedWords.CELLS + Long.BYTES;
 
   private TableLayout() {}
+
+  /** Starts a generation with no cluster and no cells, in zeroed memory. */
+  public static void writeEmptyHeader(Memory memory, long generation) {
+    CheckedWords.put(memory, GENERATION, generation);
+    long[] zeroes = {
+      GENERATION_CHECK,
+      INCARNATION,
+      POSITION,
+      LEASE_SERIAL,
+      RECALLED,
+      STATE,
+      GRANTS,
+      APPS,
+      HIGHEST_EPOCH,
+      SUM_OF_CELLS,
+      DIGESTS + 8
+    };
+    for (long offset : zeroes) {
+      CheckedWords.write(memory, offset, generation, 0);
+    }
+    CheckedWords.write(memory, SLOT_FORMAT, generation, SlotLayout.FORMAT.version());
+    FORMAT.write(memory);
+  }
+
+  public static void writeCluster(Memory memory, long generation, long cluster) {
+    CheckedWords.put(memory, CLUSTER, cluster);
+    CheckedWords.write(memory, CLUSTER_CHECK, generation ^ cluster, 0);
+  }
+
+  public static void writeTags(Memory memory, TicketTags tags, long check) {
+    CheckedWords.put(memory, TAGS, tags.key0());
+    CheckedWords.put(memory, TAGS + 8, tags.key1());
+    CheckedWords.put(memory, TAGS + 16, tags.untaggedBelow());
+    CheckedWords.put(memory, TAGS + 24, tags.untaggedThrough());
+    EarlierTickets.write(memory, tags.earlier());
+    CheckedWords.put(memory, TAGS_CHECK, check);
+  }
 
   /** The size of a memory that has room for that many grants. */
   public static long bytesFor(int grants) {

@@ -1,0 +1,39 @@
+# A process's first effects
+
+## The problem
+In `box-storm`, with no fault, the kernel killed 270 to 490 of 1,000 healthy components 3 to 4 s after their first jobs arrived. Release 0.4.0 killed none.
+
+## How I found it
+A copy with an eighth of the components and jobs, on four cores, lost 40 of 125 in the same way. Sampling each thread's `schedstat` showed where the cores went. For 35 s the
+components' compilers took 1.1 to 1.6 cores and their workers 0.8 to 1.5, with 80 to 140 threads waiting for a core. The log's nodes got 0.65 cores in all. Both agents lost touch with
+the log for half a second, 2 s into the jobs. The guards then had to abort or renew with a thirtieth of a core each, and the kills came at the ends of two leases.
+
+One process, fed by a script, showed why. Its first job loaded 104 classes, most of them lambdas and method handles that the JVM must generate, and set off a full collection. Its first
+hundred jobs had 750 methods compiled. Its first abort loaded classes and started threads on the thread that renews the lease. Since 0.5.0 a write to a Unix socket also
+[holds a second permit](bugs/unix-socket-is-read-after-receipt.md), which put the gate's stack walk, a timer and a pool of threads on that path.
+
+## The change
+The first `Guard.open` in a JVM takes a throwaway guard through renewals, effects and aborts, on a private table, before the real one registers (`Rehearsal`). Every program gets that, and
+the drill is unchanged. These are milliseconds of CPU for one of the drill's components, from one run each in turn on a shared machine. A later job took 0.42 to 0.63 ms in each row.
+
+| rounds rehearsed | start | job 1 | jobs 2 to 20 | jobs 21 to 100 |
+| --- | --- | --- | --- | --- |
+| before | 1,309 | 133 | 136 | 167 |
+| 0, so only a renewal, two aborts and a file's write | 1,354 | 34 | 143 | 193 |
+| 256 | 1,331 | 25 | 94 | 52 |
+| **1,024** | 1,522 | 18 | 46 | 63 |
+| 2,048 | 1,527 | 16 | 49 | 69 |
+
+I expected 256 rounds to do, since the JVM asks for a method at about its 200th call. But it drops a request whose method has not run for 50 ms, and the rehearsal ended before the compiler
+had caught up. What is left is mostly the JDK's selector and the component's own code.
+
+The look at a Unix socket's queue had a loop too. If its timer found a request unanswered after 400 ms, it began to poll, from 1 ms up to 20, with two threads woken for each look. So a slow
+host made more work. It now looks once and renews the wait. The copy of the socket also no longer allocates two direct buffers for each job.
+
+With all of that, the small copy killed none of 125. The compilers were done after 9 s, and the components used 1.1 cores in the measured run where they had used 2.1, for a quarter more jobs.
+
+## What I did not build
+- **Priority lent by the agent.** The shipped agent has no capabilities and another user, and in a container it cannot see the component's threads, so it could not raise them. Where it could, a raised
+  thread would still wait at a safepoint or a lock for a worker that was not raised. And the guards' threads were running: on average each ran 3 to 5 times a second throughout.
+- **Priority for the drill's log nodes.** That would change the test.
+- **A rehearsal of TCP, JDBC and the other hooks.** It would need a listener or a server, which `open` should not make.

@@ -30,7 +30,13 @@ class Result:
 
     @property
     def passed(self) -> bool:
-        return self.status == 0 and latency(self.report)[0] is not None
+        answered = self.status == 0 and latency(self.report)[0] is not None
+        return answered and not self.forbidden_kills
+
+    @property
+    def forbidden_kills(self) -> int:
+        """The crowd has no fault, so every kill is that of a healthy component."""
+        return int(self.report.get("killed_at_deadline", 0)) if self.name == "crowd" else 0
 
 
 def report_of(output: str) -> Report:
@@ -67,6 +73,7 @@ def remarks(result: Result) -> list[str]:
     words += [] if report else ["no result"]
     words += [report["verdict"]] if report.get("verdict", "held") != "held" else []
     words += [f"{key}:{n}" for key in WRONG if isinstance(n := report.get(key), int) and n]
+    words += [f"killed:{result.forbidden_kills}"] if result.forbidden_kills else []
     for key in "without_result", "saturated":
         words += [f"{key}:{','.join(report[key])}"] if report.get(key) else []
     if handshakes := report.get("log_each_second", {}).get("handshakes"):

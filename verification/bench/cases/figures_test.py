@@ -42,6 +42,13 @@ class FiguresTest(unittest.TestCase):
             ["1971", "2.5", "12.9", "1.5", "3.0", "420", "ok"],
         )
 
+    def test_a_crowd_fails_if_any_component_is_killed(self) -> None:
+        killed = figures.Result("crowd", 0, 1, DRILL, None)
+        self.assertFalse(killed.passed)
+        self.assertEqual(figures.remarks(killed), ["FAILED", "killed:424"])
+        spared = DRILL | {"killed_at_deadline": 0, "killed": {"healthy": 0}}
+        self.assertTrue(figures.Result("crowd", 0, 1, spared, None).passed)
+
     def test_a_wrong_or_missing_answer_fails_and_says_which(self) -> None:
         self.assertEqual(cells(FLEET)["result"], "ok")
         self.assertEqual(cells(figures.report_of("Exception\n"))["result"], "FAILED no result")

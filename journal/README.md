@@ -21,6 +21,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [holds](holds.md): A hold is a counter in its cell's spare bits, so cells still only rise.
 - [holds-in-the-history](holds-in-the-history.md): A hold can never pass for a revoke.
 - [crowds-and-locks](crowds-and-locks.md): The guard's own threads never wait behind its workers.
+- [first-effects](first-effects.md): A guard rehearses before it registers, so a crowd that starts work is not killed.
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
 - [recovery](recovery.md): A log is recovered without ending its grants. Keeping the cluster's id lost data.
 - [what-no-default-closes](what-no-default-closes.md): Twelve bugs that no design ends, the two refusals that narrow them, and the attempts to break their arguments.
@@ -113,6 +114,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [agent-restart](agent-restart.md): A standby starts first, and waits for the lock.
 - [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
 - [draining-hosts](draining-hosts.md): The drain, silent hosts, failed feeders and pools.
+- [cloud-notices](cloud-notices.md): A host drains itself while its cloud announces its end.
 - [kernel-resets](kernel-resets.md): The kernel resets a stuck sender's sockets with no help from the JVM or the watchdog.
 - [recalled-hosts](recalled-hosts.md): Its components stay in the registry for the next agent, and no receipt waits for them.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.

@@ -2,13 +2,17 @@ package io.fenceline.cli.service;
 
 import io.fenceline.agent.Agent;
 import io.fenceline.agent.AgentOptions;
+import io.fenceline.agent.DrainRequest;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.ShutdownHook;
 import io.fenceline.cli.local.AgentConfig;
+import io.fenceline.cli.notice.Cloud;
+import io.fenceline.cli.notice.NoticeWatcher;
 import io.fenceline.guard.internal.linux.Priority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
@@ -53,6 +57,23 @@ public final class AgentCommand extends BaseCommand {
   boolean drainOnStop;
 
   /**
+   * Spares every receipt the 4.4 s that a vanished host costs. It is off because only the operator
+   * knows which cloud this is, and whether the agent may ask its metadata service. Use it on every
+   * machine that a cloud may take away. See journal/cloud-notices.md.
+   */
+  @Option(
+      names = "--drain-on-notice",
+      paramLabel = "CLOUD",
+      description = "Drain the host while aws, google or azure announces its end.")
+  @Nullable Cloud cloud;
+
+  @Option(
+      names = "--notice-address",
+      paramLabel = "URL",
+      description = "The cloud's metadata service, if it is not at its usual address.")
+  @Nullable URI noticeAddress;
+
+  /**
    * Names the disk for an agent whose user has no lasting home, and saves the copy in the host
    * directory. The shipped units set it. See journal/bugs/killed-agent-saves-no-table.md.
    */
@@ -77,6 +98,10 @@ public final class AgentCommand extends BaseCommand {
     if (evidence != null && !(Files.isDirectory(evidence) && Files.isWritable(evidence))) {
       throw new IllegalArgumentException(evidence + " is no directory that this user can write");
     }
+    if (noticeAddress != null && (cloud == null || !isOrigin(noticeAddress))) {
+      throw new IllegalArgumentException(
+          "--notice-address needs --drain-on-notice, and the form http://HOST or http://HOST:PORT");
+    }
     AgentOptions usual = AgentConfig.read(file).options();
     AgentOptions options = evidence == null ? usual : usual.withEvidence(evidence);
     if (check) {
@@ -91,6 +116,10 @@ public final class AgentCommand extends BaseCommand {
     }
     Agent agent = standby ? Agent.takeOver(options, this::awaitTurn) : Agent.start(options);
     ShutdownHook.stopAtExit(drainOnStop ? agent::drainAndClose : agent::close);
+    if (cloud != null) {
+      URI address = noticeAddress != null ? noticeAddress : cloud.usualAddress();
+      new NoticeWatcher(cloud, address, new DrainRequest(options.directory())).start();
+    }
     String host = options.credential().name();
     print(
         Map.of("host", host, "directory", options.directory().toString()),
@@ -100,6 +129,10 @@ public final class AgentCommand extends BaseCommand {
     }
     new CountDownLatch(1).await();
     return Exit.DONE;
+  }
+
+  private static boolean isOrigin(URI address) {
+    return address.getHost() != null && address.toString().matches("http://[^/?#@]+/?");
   }
 
   private void awaitTurn() {

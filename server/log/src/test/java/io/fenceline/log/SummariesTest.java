@@ -3,6 +3,7 @@ package io.fenceline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.collect.Iterables;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.FromAgent;
@@ -13,7 +14,7 @@ import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Subscribe;
-import io.fenceline.protocol.pb.TableReport;
+import io.fenceline.protocol.pb.Summary;
 import io.fenceline.raft.Replica;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class SummariesTest extends OnOneNode {
   private static final int HOSTS = 10;
 
-  private final List<PeerMessage> summaries = new ArrayList<>();
+  private final List<PeerMessage> sent = new ArrayList<>();
   private List<OneNode.Agent> fleet = List.of();
   private long sequence;
 
@@ -41,54 +42,71 @@ class SummariesTest extends OnOneNode {
     node.peers =
         (_, bytes) -> {
           PeerMessage message = assertDoesNotThrow(() -> PeerMessage.parseFrom(bytes));
-          if (message.hasClean()) {
-            summaries.add(message);
+          if (message.hasClean() || message.getSummariesCount() + message.getReportsCount() > 0) {
+            sent.add(message);
           }
         };
     node.core.following();
     node.leader = "n2";
-    node.pass(100);
+    for (int i = 0; i < 2; i++) {
+      fleet.forEach(agent -> report(agent, clean(0)));
+      node.pass(600);
+    }
+    sent.clear();
   }
 
   @Test
-  void aRoundsAnswersLeaveTogetherWithTheLastAndLoseNothing() {
+  void aRoundsAnswersLeaveWithTheLastAsOneSummaryAndItsExceptions() {
     long position = applyRevoke();
-    List<Report> sent = new ArrayList<>();
     for (OneNode.Agent agent : fleet.subList(1, HOSTS)) {
-      sent.add(
-          report(
-              agent,
-              Report.newBuilder().setThrough(position).setAcknowledgedThrough(sequence % 2)));
+      report(agent, clean(position).setAcknowledgedThrough(sequence % 2));
     }
-    assertThat(summaries).isEmpty();
+    assertThat(sent).isEmpty();
     Report held = report(fleet.getFirst(), holding(position));
 
-    assertThat(summaries).hasSize(1);
-    List<Report> read = new ArrayList<>();
-    assertThat(ReportSummary.read(summaries.getFirst().getClean(), (_, _, each) -> read.add(each)))
-        .isTrue();
-    assertThat(read).isEqualTo(sent);
-    assertThat(summaries.getFirst().getReportsList())
-        .map(TableReport::getReport)
-        .containsExactly(held);
+    assertThat(sent).hasSize(1);
+    assertThat(summary().getThrough()).isEqualTo(position);
+    assertThat(summary().getAcknowledgedThrough()).isZero();
+    assertThat(summary().getExceptedList()).containsExactly(0);
+    assertThat(summary().hasList()).isFalse();
+    assertThat(passedWhole()).containsExactly(held);
   }
 
   @Test
-  void aLateHostDelaysTheOthersByFourMillisecondsAndASilentOneNotAtAll() {
-    answerButForOne(applyRevoke());
-    node.pass(3);
-    assertThat(summaries).isEmpty();
-    node.pass(1);
-    assertThat(summaries).hasSize(1);
+  void aLateHostIsExceptedAfter25MillisecondsAndThenDelaysNoSummary() {
+    long first = applyRevoke();
+    answerButForOne(first);
+    node.pass(25);
+    assertThat(sent).allMatch(message -> message.getSummaries(0).getThrough() < first);
+    node.pass(2);
+    assertThat(summary().getThrough()).isEqualTo(first);
+    assertThat(summary().getExceptedList()).containsExactly(0);
 
     node.pass(100);
-    long position = applyRevoke();
-    answerButForOne(position);
-    assertThat(summaries).hasSize(2);
+    long second = applyRevoke();
+    answerButForOne(second);
+    assertThat(summary().getThrough()).isEqualTo(second);
 
     node.pass(1);
-    report(fleet.getFirst(), Report.newBuilder().setThrough(position));
-    assertThat(summaries).as("once it speaks again").hasSize(3);
+    Report behind = report(fleet.getFirst(), clean(first));
+    assertThat(passedWhole()).as("while it is behind").containsExactly(behind);
+    node.pass(1);
+    report(fleet.getFirst(), clean(second));
+    assertThat(summary().getExceptedList()).as("once it has caught up").isEmpty();
+  }
+
+  @Test
+  void aHostWhoseComponentsDoNotAnswerIsExceptedBeforeARollCallCouldBlameTheOthers() {
+    long position = applyRevoke();
+    answerButForOne(position);
+    report(fleet.getFirst(), clean(position).setAcknowledgedThrough(0));
+    assertThat(summary().getAcknowledgedThrough()).isZero();
+
+    node.pass(410);
+
+    assertThat(summary().getAcknowledgedThrough()).isEqualTo(position);
+    assertThat(summary().getExceptedList()).containsExactly(0);
+    assertThat(passedWhole()).map(Report::getThrough).containsExactly(position);
   }
 
   @Test
@@ -99,21 +117,81 @@ class SummariesTest extends OnOneNode {
     node.pass(1);
     applyRevoke();
 
-    report(fleet.getFirst(), Report.newBuilder().setThrough(position));
+    Report ended = report(fleet.getFirst(), clean(position));
 
-    assertThat(summaries).hasSize(2);
+    assertThat(sent).hasSize(2);
+    assertThat(passedWhole()).containsExactly(ended);
+  }
+
+  @Test
+  void aHostThatLeavesIsSpokenForNoMoreAndItsLastReportIsNotLost() {
+    long position = applyRevoke();
+    Report last = report(fleet.getFirst(), clean(position));
+
+    node.core.closed(fleet.getFirst());
+    node.pass(5);
+
+    assertThat(summary().getList().getTablesList()).hasSize(HOSTS - 1).doesNotContain(1);
+    assertThat(passedWhole()).containsExactly(last);
+
+    node.core.closed(fleet.getLast());
+    node.pass(5);
+    assertThat(summary().getExceptedList()).as("until the next list").containsExactly(HOSTS - 2);
+  }
+
+  @Test
+  void aHostWithANewRosterIsSpokenForOnlyUnderANewList() {
+    long position = applyRevoke();
+    answerButForOne(position);
+    int before = sent.size();
+    Report enrolled = report(fleet.getFirst(), clean(position).setRosterVersion(99));
+
+    assertThat(sent).hasSize(before + 1);
+    assertThat(summary().getList().getRosterVersions(0)).isEqualTo(99);
+    assertThat(summary().getListVersion()).isEqualTo(summary().getSequence());
+    assertThat(passedWhole()).containsExactly(enrolled);
+
+    node.pass(1);
+    report(fleet.getFirst(), clean(position).setRosterVersion(100));
+    assertThat(summary().hasList()).as("so soon after the last").isFalse();
+    assertThat(summary().getExceptedList()).containsExactly(0);
+  }
+
+  @Test
+  void theListIsRepeatedToANewLeaderAndToOneThatAsks() {
+    node.leader = "n3";
+    node.pass(1);
+    assertThat(summary().getList().getTablesCount()).isEqualTo(HOSTS);
+
+    var ask = PeerMessage.newBuilder().setVersion(Ledger.FORMAT_VERSION);
+    node.core.received("n3", ask.addListsWanted(summary().getParent()).build());
+    node.pass(1);
+    assertThat(sent).hasSize(2);
+    assertThat(summary().getList().getTablesCount()).isEqualTo(HOSTS);
+  }
+
+  private Summary summary() {
+    return Iterables.getOnlyElement(sent.getLast().getSummariesList());
+  }
+
+  private List<Report> passedWhole() {
+    List<Report> reports = new ArrayList<>();
+    sent.getLast().getReportsList().forEach(each -> reports.add(each.getReport()));
+    assertThat(ReportSummary.read(sent.getLast().getClean(), (_, _, each) -> reports.add(each)))
+        .isTrue();
+    return reports;
+  }
+
+  private static Report.Builder clean(long position) {
+    return Report.newBuilder().setThrough(position).setAcknowledgedThrough(position);
   }
 
   private static Report.Builder holding(long position) {
-    return Report.newBuilder()
-        .setThrough(position)
-        .addLaggards(Laggard.newBuilder().addHeld(position));
+    return clean(position).addLaggards(Laggard.newBuilder().addHeld(position));
   }
 
   private void answerButForOne(long position) {
-    fleet
-        .subList(1, HOSTS)
-        .forEach(agent -> report(agent, Report.newBuilder().setThrough(position)));
+    fleet.subList(1, HOSTS).forEach(agent -> report(agent, clean(position)));
   }
 
   private Report report(OneNode.Agent agent, Report.Builder report) {

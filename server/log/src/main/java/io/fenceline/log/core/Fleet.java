@@ -27,8 +27,10 @@ import io.fenceline.protocol.pb.PeerMessageOrBuilder;
 import io.fenceline.protocol.pb.Renewals;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.Summary;
 import io.fenceline.protocol.pb.TableReport;
 import io.fenceline.raft.ReplicatedLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -93,7 +95,7 @@ final class Fleet {
     clocks =
         new HostClockPoller(
             setting.hostClocks(), clockId, setting.random(), this::toPeers, nowNanos);
-    forwarder = new Forwarder(ledger, this::toLeader, nowNanos);
+    forwarder = new Forwarder(ledger, clockId, this::toLeader, nowNanos);
     agents = new AgentSessions(ledger, forwarder, clocks, nowNanos);
     meters = new GatherMeters(self, setting.meters(), nowNanos);
     adviser = new SlowFollower(meters, nowNanos);
@@ -109,6 +111,9 @@ final class Fleet {
   /** Takes the parts of another node's message that concern hosts. */
   void received(String node, PeerMessage message) {
     fromAgents(node, message);
+    if (message.getListsWantedCount() > 0) {
+      forwarder.sendLists(message.getListsWantedList()::contains);
+    }
     if (message.getFromAgentsCount() > 0) {
       followerFedNanos = clock.bootNanos();
     }
@@ -181,6 +186,7 @@ final class Fleet {
   void leaderChanged(String leader, long term, long nowNanos) {
     knownLeader = leader;
     knownTerm = term;
+    forwarder.sendLists(_ -> true);
     followerFedNanos = nowNanos;
     announce(true, nowNanos);
   }
@@ -194,7 +200,7 @@ final class Fleet {
     long answeredThrough = agents.feeds().answeredThrough();
     meters.answered(answeredThrough, nowNanos);
     if (knownLeader.equals(self)) {
-      forwarder.flush();
+      forwarder.flush(nowNanos);
     } else {
       forwarder.step(answeredThrough, nowNanos);
     }
@@ -205,6 +211,7 @@ final class Fleet {
     clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
+      hosts.cohorts().forgetSilentParents(nowNanos);
       clocks.follow(ledger.registry());
       advise(nowNanos);
       announce(false, nowNanos);
@@ -263,6 +270,8 @@ final class Fleet {
     if (gathered.getWithdrawals() < ledger.withdrawals()) {
       return;
     }
+    meters.received(gathered);
+    summarised(parent, gathered.getSummariesList());
     for (TableReport each : gathered.getReportsList()) {
       reported(parent, each.getTable(), each.getIncarnation(), each.getReport());
     }
@@ -271,6 +280,24 @@ final class Fleet {
             gathered.getClean(),
             (table, incarnation, report) -> reported(parent, table, incarnation, report));
     gathered.getFromAgentsList().forEach(this::fromAgent);
+  }
+
+  private void summarised(String parent, List<Summary> summaries) {
+    List<Long> wanted = new ArrayList<>();
+    for (Summary summary : summaries) {
+      HostState last = hosts.get(summary.getLastTable());
+      long before = last == null ? 0 : last.reportedThrough();
+      if (!hosts.cohorts().summarised(summary, clock.bootNanos())) {
+        wanted.add(summary.getParent());
+      } else if (last != null) {
+        meters.reported(last, before, parent);
+      }
+    }
+    if (parent.equals(self)) {
+      forwarder.sendLists(wanted::contains);
+    } else if (!wanted.isEmpty()) {
+      versions.send(parent, PeerMessage.newBuilder().addAllListsWanted(wanted));
+    }
   }
 
   private void reported(String parent, int table, int incarnation, Report report) {

@@ -32,7 +32,13 @@ final class PeerVersions {
     versions.put(node, version);
     return version == Ledger.FORMAT_VERSION
         ? message
-        : message.toBuilder().clearReports().clearClean().clearFromAgents().clearCall().build();
+        : message.toBuilder()
+            .clearSummaries()
+            .clearReports()
+            .clearClean()
+            .clearFromAgents()
+            .clearCall()
+            .build();
   }
 
   void send(String node, PeerMessage.Builder message) {

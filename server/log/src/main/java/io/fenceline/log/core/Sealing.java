@@ -30,14 +30,16 @@ final class Sealing {
    */
   private static final long SEAL_SPACING_PER_EXCEPTION_NANOS = 10_000;
 
-  /** Looking for seals reads every host, and should take a small part of the core's thread. */
+  /**
+   * Looking for seals reads each parent and exception, and should take a small part of the core's
+   * thread.
+   */
   private static final long SEAL_SPACING_PER_HOST_NANOS = 500;
 
   private static final long SEAL_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_SEAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final Ledger ledger;
-  private final HostStates hosts;
   private final Supplier<Moment> time;
   private final StageTimers stages;
   private final Fleet fleet;
@@ -59,7 +61,6 @@ final class Sealing {
       Proposer log,
       long nowNanos) {
     this.ledger = ledger;
-    this.hosts = hosts;
     this.time = time;
     this.stages = stages;
     this.fleet = fleet;
@@ -144,7 +145,7 @@ final class Sealing {
     Seal last = seals.isEmpty() ? Seal.getDefaultInstance() : seals.getLast();
     int exceptions = last.getFencedCount() + last.getExpiredTablesCount();
     long forExceptions = exceptions * SEAL_SPACING_PER_EXCEPTION_NANOS;
-    long forHosts = hosts.all().size() * SEAL_SPACING_PER_HOST_NANOS;
+    long forHosts = sealer.hostsRead() * SEAL_SPACING_PER_HOST_NANOS;
     return Math.min(Math.max(forExceptions, forHosts), MAX_SEAL_SPACING_NANOS);
   }
 }

@@ -276,6 +276,7 @@ public final class AgentSessions {
     Subscriber subscriber = session.subscriber;
     if (subscriber != null) {
       session.subscriber = null;
+      forwarder.unseat(session);
       primaries.remove(session.table, subscriber);
       feeds.unsubscribe(subscriber);
     }

@@ -6,14 +6,20 @@ import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Summary;
 import io.fenceline.protocol.pb.TableReport;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers what agents say to the leader, so that a round's answers reach it as one summary. The
- * summary leaves with the last answer. A host that is late holds it up for a few milliseconds at
+ * Gathers what agents say to the leader, so that a round's answers reach it as one message. It has
+ * a {@link Tally}'s summary for each feeder, and one for the hosts that are connected directly. The
+ * message leaves with the last answer. A host that is late holds it up for a few milliseconds at
  * most, and one that is silent not at all.
  */
 public final class Forwarder {
@@ -33,22 +39,37 @@ public final class Forwarder {
   private final ReportSummary clean = new ReportSummary();
   private final List<TableReport> exceptions = new ArrayList<>();
   private final List<AgentMessage> others = new ArrayList<>();
+
+  /** By feeder. The hosts that are connected directly have none. */
+  private final Map<@Nullable FeederLink, Tally> tallies = new LinkedHashMap<>();
+
+  private long lastParent;
+  private boolean waiting;
   private int withdrawals;
   private int bytes;
   private boolean urgent;
   private long oldestNanos;
   private long sentNanos;
+  private long steppedNanos;
   private long answeredThrough;
 
-  public Forwarder(Ledger ledger, Consumer<PeerMessage.Builder> toLeader, long nowNanos) {
+  /** The random number names this node's summaries, and must be new at each start. */
+  public Forwarder(
+      Ledger ledger, long random, Consumer<PeerMessage.Builder> toLeader, long nowNanos) {
+    lastParent = random;
     this.ledger = ledger;
     this.toLeader = toLeader;
+    steppedNanos = nowNanos;
     sentNanos = nowNanos - IDLE_SPACING_NANOS;
   }
 
   void add(Session from, FromAgent message, long nowNanos) {
     if (!admits(from, nowNanos)) {
       return;
+    }
+    if (message.hasAmend() && from.seat != null) {
+      // An agent that leaves is judged by its last report.
+      from.seat.tally.passWhole(from.seat);
     }
     AgentMessage.Builder named =
         AgentMessage.newBuilder()
@@ -60,7 +81,7 @@ public final class Forwarder {
       named.getMessageBuilder().getRenewBuilder().setSite(from.site);
     }
     others.add(named.build());
-    added(message.getSerializedSize());
+    added(message.getSerializedSize(), nowNanos);
   }
 
   /** Takes a report, which is urgent if a receipt may wait for it and no round does. */
@@ -69,25 +90,64 @@ public final class Forwarder {
     if (table == 0 || !admits(from, nowNanos)) {
       return;
     }
-    if (!clean.add(table, from.incarnation, report)) {
-      addException(from, table, report);
+    if (from.seat != null && from.seat.table() != table) {
+      unseat(from);
+    }
+    Subscriber subscriber = from.subscriber;
+    if (from.seat == null && subscriber != null && !subscriber.isBackup()) {
+      from.seat =
+          tallies
+              .computeIfAbsent(
+                  subscriber.feeder(), _ -> new Tally(++lastParent, ledger, this::pass, nowNanos))
+              .seat(from, table);
+    }
+    if (from.seat == null) {
+      pass(from, table, report);
+    } else {
+      from.seat.tally.reported(from.seat, report);
     }
     urgent |= isUrgent;
-    added(report.getSerializedSize());
+    added(ReportSummary.isClean(report) ? 0 : report.getSerializedSize(), nowNanos);
+  }
+
+  /** This node is that host's primary parent no longer. */
+  void unseat(Session from) {
+    Tally.Seat seat = from.seat;
+    if (seat != null) {
+      from.seat = null;
+      begin(steppedNanos);
+      seat.tally.leave(seat);
+    }
+  }
+
+  /** Has the next message repeat the lists of those parents. */
+  public void sendLists(LongPredicate ofParent) {
+    tallies.values().stream().filter(each -> ofParent.test(each.parent())).forEach(Tally::sendList);
   }
 
   private boolean admits(Session from, long nowNanos) {
-    if (isEmpty()) {
-      withdrawals = ledger.withdrawals();
-      oldestNanos = nowNanos;
-    }
+    begin(nowNanos);
     return !from.isWithdrawn(ledger);
   }
 
-  private void added(int size) {
+  private void begin(long nowNanos) {
+    if (!waiting) {
+      waiting = true;
+      withdrawals = ledger.withdrawals();
+      oldestNanos = nowNanos;
+    }
+  }
+
+  private void added(int size, long nowNanos) {
     bytes += size + Integer.BYTES;
     if (bytes > MESSAGE_BYTES) {
-      flush();
+      send(nowNanos);
+    }
+  }
+
+  private void pass(Session from, int table, Report report) {
+    if (!clean.add(table, from.incarnation, report)) {
+      addException(from, table, report);
     }
   }
 
@@ -115,14 +175,25 @@ public final class Forwarder {
   public void step(long nowAnsweredThrough, long nowNanos) {
     boolean roundIsOver = nowAnsweredThrough > answeredThrough;
     answeredThrough = nowAnsweredThrough;
-    if (!isEmpty() && (roundIsOver || nanosUntilDue(nowNanos) <= 0)) {
+    noticeLateHosts(nowNanos);
+    if (waiting && (roundIsOver || nanosUntilDue(nowNanos) <= 0)) {
       sentNanos = nowNanos;
-      flush();
+      send(nowNanos);
+    }
+  }
+
+  private void noticeLateHosts(long nowNanos) {
+    steppedNanos = nowNanos;
+    for (Tally tally : tallies.values()) {
+      if (tally.isOverdue(nowNanos)) {
+        begin(nowNanos);
+        urgent = true;
+      }
     }
   }
 
   public long nanosUntilDue(long nowNanos) {
-    if (isEmpty()) {
+    if (!waiting) {
       return Long.MAX_VALUE;
     }
     if (urgent) {
@@ -134,24 +205,35 @@ public final class Forwarder {
   }
 
   /** Sends what it has, if anything. */
-  public void flush() {
-    if (isEmpty()) {
-      return;
+  public void flush(long nowNanos) {
+    noticeLateHosts(nowNanos);
+    if (waiting) {
+      send(nowNanos);
     }
-    PeerMessage.Builder message =
-        PeerMessage.newBuilder()
-            .addAllReports(exceptions)
-            .setClean(clean.take())
-            .addAllFromAgents(others)
-            .setWithdrawals(withdrawals);
+  }
+
+  private void send(long nowNanos) {
+    PeerMessage.Builder message = PeerMessage.newBuilder().setWithdrawals(withdrawals);
+    for (Tally tally : tallies.values()) {
+      Summary summary = tally.take(nowNanos);
+      if (summary != null) {
+        message.addSummaries(summary);
+      }
+    }
+    tallies.values().removeIf(Tally::isEmpty);
+    message.addAllReports(exceptions).addAllFromAgents(others);
+    if (!clean.isEmpty()) {
+      message.setClean(clean.take());
+    }
+    boolean hasNews =
+        message.hasClean() || message.getSummariesCount() + exceptions.size() + others.size() > 0;
     exceptions.clear();
     others.clear();
     bytes = 0;
     urgent = false;
-    toLeader.accept(message);
-  }
-
-  private boolean isEmpty() {
-    return clean.isEmpty() && exceptions.isEmpty() && others.isEmpty();
+    waiting = false;
+    if (hasNews) {
+      toLeader.accept(message);
+    }
   }
 }

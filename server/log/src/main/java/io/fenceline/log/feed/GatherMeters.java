@@ -8,6 +8,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.fenceline.log.seal.HostState;
+import io.fenceline.protocol.pb.PeerMessageOrBuilder;
+import io.fenceline.protocol.pb.Summary;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
@@ -27,12 +29,18 @@ public final class GatherMeters {
   /** Only so many hosts are named, since each is a series of its own. */
   private static final int NAMED_HOSTS = 5;
 
+  private static final String RECEIVED = "fenceline.gather.received";
+
   private record Route(String host, String parent) {}
 
   private record Applied(long position, long nanos) {}
 
   private final MeterRegistry meters;
   private final Timer hostsHop;
+  private final Counter summaries;
+  private final Counter listedHosts;
+  private final Counter reports;
+  private final Counter requests;
   private final Map<String, Timer> followerHops = new HashMap<>();
   private final Map<String, Counter> lastParents = new HashMap<>();
   private final MultiGauge lastHosts;
@@ -48,6 +56,10 @@ public final class GatherMeters {
 
   public GatherMeters(String self, MeterRegistry meters, long nowNanos) {
     this.meters = meters;
+    summaries = meters.counter(RECEIVED, "kind", "summary");
+    listedHosts = meters.counter(RECEIVED, "kind", "listed_host");
+    reports = meters.counter(RECEIVED, "kind", "report");
+    requests = meters.counter(RECEIVED, "kind", "request");
     hostsHop = hop("hosts", self);
     lastHosts = MultiGauge.builder("fenceline.gather.last.host.share").register(meters);
     windowNanos = nowNanos;
@@ -68,6 +80,16 @@ public final class GatherMeters {
 
   void followerReached(String node, long tookNanos) {
     followerHops.computeIfAbsent(node, _ -> hop("follower", node)).record(tookNanos, NANOSECONDS);
+  }
+
+  /** Counts what a parent has sent to this node as the leader. */
+  public void received(PeerMessageOrBuilder gathered) {
+    summaries.increment(gathered.getSummariesCount());
+    for (Summary summary : gathered.getSummariesList()) {
+      listedHosts.increment(summary.getList().getTablesCount());
+    }
+    reports.increment(gathered.getReportsCount() + gathered.getClean().getSendersCount());
+    requests.increment(gathered.getFromAgentsCount());
   }
 
   /** A host's report has come through that node, and has moved it on from that position. */

@@ -22,6 +22,9 @@ final class Session {
   /** Its latest report's place among those that wait for the leader, if it is there. */
   int reportIndex;
 
+  /** Set once it has reported to this node as its primary parent. */
+  Tally.@Nullable Seat seat;
+
   /** Its latest report on this link. */
   Report report = Report.getDefaultInstance();
 

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.Laggard;
@@ -53,8 +54,11 @@ import org.jspecify.annotations.Nullable;
  * For one among a host's {@link Doubts}, only the last will do. None of this is in the ledger. A
  * node that loses it starts the wait again, which only delays receipts.
  *
- * <p>Invariants: renewals are kept in the log's order, and the report is the newest one of its
- * incarnation whose roster this node has applied.
+ * <p>A host whose report {@link #isPlain} may follow a {@link Cohort}. The first three positions
+ * then rise with its parent's summaries, and nothing here is touched.
+ *
+ * <p>Invariants: renewals are kept in the log's order. The report is the newest one of its
+ * incarnation whose roster this node has applied, or what a summary has said beyond that.
  */
 public final class HostState {
   /** Its lease has every revoke up to the position, and began before this node saw it. */
@@ -90,6 +94,7 @@ public final class HostState {
   private List<Silence> silent = List.of();
   private long accountedThrough;
   private long answeredThrough;
+  private Cohort.@Nullable Place place;
   private String trouble = "";
   private String site = "";
   private int deadlineKills;
@@ -108,6 +113,7 @@ public final class HostState {
   }
 
   void changed(TableRow next) {
+    verify(place == null, "a summary speaks for a roster that has changed");
     row = next;
     if (row.getRecalled()) {
       doubts.leftOpen(row.getStillOpenList());
@@ -177,7 +183,7 @@ public final class HostState {
       return ImmutableRangeSet.of();
     }
     doubts.update(ledger, recalledThrough);
-    return doubts.revokes(Math.min(accountedThrough, ledger.position()));
+    return doubts.revokes(Math.min(accountedThrough(), ledger.position()));
   }
 
   public long nanosSinceRenewal(long nowNanos) {
@@ -232,17 +238,71 @@ public final class HostState {
     return false;
   }
 
+  /** Its report is from the agent that serves now, speaks for every member, and excepts none. */
+  boolean isPlain() {
+    return ReportSummary.isClean(report)
+        && reportIncarnation == row.getIncarnation()
+        && lastJoinedVersion <= report.getRosterVersion();
+  }
+
+  /**
+   * Takes a summary's word in place of a report that is not plain, if it says more. A summary has
+   * no sequence of the host's, but the report behind it stays true even if it is the older one.
+   * Returns whether the host can follow that summary's parent.
+   */
+  boolean summarised(Cohort.Place said) {
+    if (said.incarnation() != row.getIncarnation() || said.rosterVersion() > row.getVersion()) {
+      return false;
+    }
+    boolean isFirst = said.incarnation() != reportIncarnation;
+    boolean saysMore =
+        said.through() == report.getThrough()
+            ? said.acknowledgedThrough() >= said.through()
+            : said.through() > report.getThrough();
+    if (!isPlain() && (isFirst || saysMore)) {
+      report =
+          Report.newBuilder()
+              .setSequence(isFirst ? 0 : report.getSequence())
+              .setRosterVersion(said.rosterVersion())
+              .setThrough(said.through())
+              .setAcknowledgedThrough(said.acknowledgedThrough())
+              .build();
+      reportIncarnation = said.incarnation();
+      derive();
+    }
+    return isPlain() && lastJoinedVersion <= said.rosterVersion();
+  }
+
+  Cohort.@Nullable Place place() {
+    return place;
+  }
+
+  /** Follows another place from now on, or none, and keeps what the last one has said. */
+  void follow(Cohort.@Nullable Place next) {
+    Cohort.Place last = place;
+    place = next;
+    if (last != null && isPlain()) {
+      long acknowledged = Math.max(report.getAcknowledgedThrough(), last.acknowledgedThrough());
+      report =
+          report.toBuilder()
+              .setThrough(Math.max(report.getThrough(), last.through()))
+              .setAcknowledgedThrough(acknowledged)
+              .build();
+      derive();
+    }
+  }
+
   boolean hasMember(int component) {
     return members.containsKey(component);
   }
 
   public long reportedThrough() {
-    return report.getThrough();
+    return place == null ? report.getThrough() : Math.max(report.getThrough(), place.through());
   }
 
   /** Up to here every member is stopped, but for the laggards' held revokes. */
   long accountedThrough() {
-    return accountedThrough;
+    return place == null ? accountedThrough : Math.max(accountedThrough, place.through());
   }
 
   /** The members that are not simply blocked for all that the report covers. */
@@ -252,7 +312,7 @@ public final class HostState {
 
   /** Up to here every member has acknowledged, but for the {@link #silent}. */
   public long answeredThrough() {
-    return answeredThrough;
+    return place == null ? answeredThrough : Math.max(answeredThrough, place.acknowledgedThrough());
   }
 
   public List<Silence> silent() {
@@ -261,7 +321,7 @@ public final class HostState {
 
   /** Adds this host's exceptions to a roll call that does not straddle {@link #answeredThrough}. */
   void addToRollCall(RollCall.Builder call) {
-    if (answeredThrough < call.getLast()) {
+    if (answeredThrough() < call.getLast()) {
       if (call.getLast() <= recalledThrough && !doubts.hasWorkLeftOpen()) {
         call.addAllSilent(recalledMembers());
       } else {
@@ -286,15 +346,15 @@ public final class HostState {
    * {@link #reportedThrough} or the edge of a doubt, and a held revoke must be alone in its seal.
    */
   void addToSeal(Seal.Builder seal) {
-    if (doubts.contains(seal.getFirst(), accountedThrough)) {
+    if (doubts.contains(seal.getFirst(), accountedThrough())) {
       seal.addExpiredTables(row.getNumber());
       return;
     }
-    if (seal.getLast() > report.getThrough()) {
-      verify(seal.getFirst() > report.getThrough(), "a seal straddles a host's report");
-      if (seal.getLast() > accountedThrough && seal.getLast() <= recalledThrough) {
+    if (seal.getLast() > reportedThrough()) {
+      verify(seal.getFirst() > reportedThrough(), "a seal straddles a host's report");
+      if (seal.getLast() > accountedThrough() && seal.getLast() <= recalledThrough) {
         seal.addAllFenced(recalledMembers());
-      } else if (seal.getLast() > accountedThrough) {
+      } else if (seal.getLast() > accountedThrough()) {
         seal.addExpiredTables(row.getNumber());
       }
       return;
@@ -316,8 +376,8 @@ public final class HostState {
 
   /** Adds where this host's members stand on one open revoke, and says whether any is pending. */
   boolean addToProgress(long position, boolean expired, Progress.Builder progress) {
-    boolean doubted = doubts.contains(position, accountedThrough);
-    if (doubted || position > report.getThrough()) {
+    boolean doubted = doubts.contains(position, accountedThrough());
+    if (doubted || position > reportedThrough()) {
       if (!doubted && position <= recalledThrough) {
         recalledMembers().forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
       } else if (expired) {

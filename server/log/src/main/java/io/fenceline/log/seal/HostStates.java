@@ -61,7 +61,11 @@ public final class HostStates {
   /** A name has several generations after a reboot, or if it is misused. */
   private final ListMultimap<String, HostState> byName = ArrayListMultimap.create(0, 1);
 
+  private final Cohorts cohorts = new Cohorts(byNumber::get);
   private final ReportedWork work;
+
+  /** The hosts whose rows name open work. */
+  private final Set<HostState> withLoggedWork = new LinkedHashSet<>();
 
   /** Every host that has doubts, so that a seal need not ask them all. */
   private final Set<HostState> doubted = new LinkedHashSet<>();
@@ -79,6 +83,10 @@ public final class HostStates {
 
   public Collection<HostState> all() {
     return byKey.values();
+  }
+
+  public Cohorts cohorts() {
+    return cohorts;
   }
 
   public @Nullable HostState get(TableKey key) {
@@ -101,6 +109,9 @@ public final class HostStates {
     if (!host.reported(incarnation, report)) {
       return;
     }
+    if (!host.isPlain()) {
+      cohorts.release(host);
+    }
     for (OpenWork each : report.getOpenWorkList()) {
       addWork(host, each);
     }
@@ -115,7 +126,7 @@ public final class HostStates {
 
   /** Takes the open work that departures and recalls in the log have named. */
   void addLoggedWork() {
-    for (HostState host : byKey.values()) {
+    for (HostState host : withLoggedWork) {
       for (OpenWork each : host.row().getOpenWorkList()) {
         addWork(host, each);
       }
@@ -185,6 +196,10 @@ public final class HostStates {
   public void refresh(TableKey key, long nowNanos) {
     TableRow row = ledger.registry().table(key);
     HostState host = byKey.get(key);
+    if (host != null) {
+      cohorts.remove(host);
+      withLoggedWork.remove(host);
+    }
     if (host != null && (row == null || row.getIncarnation() != host.row().getIncarnation())) {
       keepHolds(host);
     }
@@ -202,8 +217,19 @@ public final class HostStates {
     } else {
       host.changed(row);
     }
-    if (row != null && row.getStillOpenCount() > 0) {
-      doubted.add(byKey.get(key));
+    HostState listed = byKey.get(key);
+    if (listed != null) {
+      file(listed);
+    }
+  }
+
+  private void file(HostState host) {
+    cohorts.release(host);
+    if (host.row().getStillOpenCount() > 0) {
+      doubted.add(host);
+    }
+    if (host.row().getOpenWorkCount() > 0) {
+      withLoggedWork.add(host);
     }
   }
 
@@ -215,19 +241,23 @@ public final class HostStates {
   /** Whether the agents that renew have reported nearly all revokes, counting some yet to come. */
   public boolean keepsUp(int coming, long nowNanos) {
     long unreported = 0;
-    for (HostState host : byKey.values()) {
+    for (HostState host : cohorts.apart()) {
       if (host.nanosSinceRenewal(nowNanos) < SILENT_NANOS) {
-        unreported += Math.min(unreportedBy(host) + coming, MOST_COUNTED);
+        unreported += unreported(host.reportedThrough(), coming);
+      }
+    }
+    for (Cohort cohort : cohorts.all()) {
+      if (nowNanos - cohort.heardNanos() < SILENT_NANOS) {
+        unreported += cohort.followers() * unreported(cohort.summary().getThrough(), coming);
       }
     }
     return unreported <= MOST_UNREPORTED;
   }
 
   /** In revokes or in cells, whichever is more: one revoke can change thousands of cells. */
-  private long unreportedBy(HostState host) {
-    long reported = host.reportedThrough();
+  private long unreported(long reported, int coming) {
     long cells = ledger.recent().reaches(reported) ? ledger.recent().changesAfter(reported) : 0;
-    return Math.max(ledger.position() - reported, cells);
+    return Math.min(Math.max(ledger.position() - reported, cells) + coming, MOST_COUNTED);
   }
 
   /**

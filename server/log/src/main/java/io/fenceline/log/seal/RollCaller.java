@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.pacing.DelayedPosition;
 import io.fenceline.protocol.pb.RollCall;
+import io.fenceline.protocol.pb.Summary;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +49,16 @@ public final class RollCaller {
       return null;
     }
     long first = ledger.calledThrough() + 1;
-    long ready = readyThrough();
+    List<HostState> deciding = hosts.cohorts().deciding(this::standsForAll);
+    long ready = readyThrough(deciding);
     if (ready < first) {
       return null;
     }
-    long last = firstCut(first, ready);
+    long last = firstCut(first, ready, deciding);
     nextCallNanos = last < ready ? nowNanos : nowNanos + SPACING_NANOS;
     proposed = true;
     RollCall.Builder call = RollCall.newBuilder().setFirst(first).setLast(last);
-    hosts.all().forEach(host -> host.addToRollCall(call));
+    deciding.forEach(host -> host.addToRollCall(call));
     return call.addAllSilent(Sealer.departures(ledger, first, last, Set.of()));
   }
 
@@ -63,19 +66,26 @@ public final class RollCaller {
     proposed = false;
   }
 
-  private long readyThrough() {
+  private boolean standsForAll(HostState host, Summary summary) {
+    return Math.min(ledger.position(), settledThrough(host)) <= summary.getAcknowledgedThrough();
+  }
+
+  private long settledThrough(HostState host) {
+    return Math.max(Math.max(host.answeredThrough(), host.recalledThrough()), overdue.get());
+  }
+
+  private long readyThrough(List<HostState> deciding) {
     long ready = ledger.position();
-    for (HostState host : hosts.all()) {
-      long settled = Math.max(host.answeredThrough(), host.recalledThrough());
-      ready = Math.min(ready, Math.max(settled, overdue.get()));
+    for (HostState host : deciding) {
+      ready = Math.min(ready, settledThrough(host));
     }
     return ready;
   }
 
   /** A host is silent for a whole roll call or not at all, so one ends where a host fell silent. */
-  private long firstCut(long first, long ready) {
+  private static long firstCut(long first, long ready, List<HostState> deciding) {
     long last = ready;
-    for (HostState host : hosts.all()) {
+    for (HostState host : deciding) {
       last = host.answeredThrough() >= first ? Math.min(last, host.answeredThrough()) : last;
     }
     return last;

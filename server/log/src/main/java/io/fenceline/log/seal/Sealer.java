@@ -12,6 +12,7 @@ import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Seal;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -35,6 +36,8 @@ public final class Sealer {
   /** The host that kept the last look from finding anything. */
   private @Nullable HostState awaited;
 
+  private int hostsRead;
+
   public Sealer(Ledger ledger, HostStates hosts) {
     this.ledger = ledger;
     this.hosts = hosts;
@@ -55,7 +58,9 @@ public final class Sealer {
     long through = ledger.position();
     NavigableSet<Long> cuts = new TreeSet<>();
     List<HostState> lagging = new ArrayList<>();
-    for (HostState host : hosts.all()) {
+    List<HostState> deciding = deciding(nowNanos);
+    hostsRead = deciding.size();
+    for (HostState host : deciding) {
       // Reading a host's leases is half of this loop's cost, and few hosts need it.
       boolean holdsNothing = host.accountedThrough() >= through && host.laggards().isEmpty();
       long expired = holdsNothing ? 0 : host.expiredThrough(nowNanos);
@@ -92,7 +97,24 @@ public final class Sealer {
     // Naming the work may have raised new doubts.
     holdBackDoubted(candidates, cuts, nowNanos);
     hosts.work().addCuts(Ledger.positions(first, through), cuts);
-    return seals(candidates, cuts);
+    Set<HostState> listed = new LinkedHashSet<>(deciding);
+    listed.addAll(hosts.doubted());
+    return seals(candidates, cuts, listed);
+  }
+
+  /** What the last look cost. */
+  public int hostsRead() {
+    return hostsRead;
+  }
+
+  private List<HostState> deciding(long nowNanos) {
+    return hosts
+        .cohorts()
+        .deciding((host, summary) ->
+            summary.getThrough() >= ledger.position()
+                || (Math.max(host.accountedThrough(), host.recalledThrough())
+                        <= summary.getThrough()
+                    && host.expiredThrough(nowNanos) <= summary.getThrough()));
   }
 
   private void holdBackDoubted(RangeSet<Long> candidates, Set<Long> cuts, long nowNanos) {
@@ -137,7 +159,8 @@ public final class Sealer {
   }
 
   /** One seal for each run of complete revokes, with a new run starting at each cut. */
-  private List<Seal> seals(RangeSet<Long> complete, NavigableSet<Long> cuts) {
+  private List<Seal> seals(
+      RangeSet<Long> complete, NavigableSet<Long> cuts, Set<HostState> listed) {
     List<Seal> seals = new ArrayList<>();
     int exceptions = 0;
     for (Range<Long> range : complete.asRanges()) {
@@ -147,7 +170,7 @@ public final class Sealer {
         long end = cut == null ? range.upperEndpoint() : Math.min(cut, range.upperEndpoint());
         Seal.Builder seal =
             Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
-        hosts.all().forEach(host -> host.addToSeal(seal));
+        listed.forEach(host -> host.addToSeal(seal));
         Set<Integer> unheard = unheardLeavers(first);
         seal.addAllExpiredTables(unheard);
         seal.addAllFenced(departures(ledger, first, end - 1, unheard));

@@ -39,6 +39,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [losing-a-region](losing-a-region.md): What the loss of a region, or of half a leader, costs.
 - [a-nodes-return](a-nodes-return.md): Retained entries, copies that resume, and a start that reads and replays little.
 - [small-rows](small-rows.md): A grant in about 50 bytes, and a migration that stops nothing.
+- [callers-shares](callers-shares.md): A caller gets more of anything only while it holds less than is free.
+- [disk-space](disk-space.md): New grants are refused once no majority has room, and the rest of the disk is for revokes.
 - [reusing-numbers](reusing-numbers.md): How an ended grant's number passes on.
 - [sharing-the-log](sharing-the-log.md): A share for single grants, batches bounded by time, and a record of each stall.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.

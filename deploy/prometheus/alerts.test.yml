@@ -101,3 +101,24 @@ tests:
         eval_time: 4m
         exp_samples: [{ labels: "{}", value: 1 }]
       - { expr: 'ALERTS{alertname="FencelineTimeInDoubt"}', eval_time: 8m, exp_samples: [] }
+  - name: a disk that fills warns days ahead, and pages in its last hours
+    interval: 1m
+    input_series:
+      - { series: 'fenceline_disk_seconds_left{instance="n1"}', values: 999999x4 200000x19 9000x9 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname=~"FencelineDisk.*"}', eval_time: 4m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertname=~"FencelineDisk.*", alertstate="firing"})
+        eval_time: 22m
+        exp_samples: [{ labels: '{alertname="FencelineDiskFilling"}', value: 1 }]
+      - expr: count(ALERTS{alertname="FencelineDiskAlmostFull", alertstate="firing"})
+        eval_time: 28m
+        exp_samples: [{ labels: "{}", value: 1 }]
+  - name: a caller that names apps fast raises an alarm long before the end
+    interval: 1m
+    input_series:
+      - { series: 'fenceline_apps_left{instance="n1"}', values: 999000x9 899000x9 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FencelineAppsRunningOut"}', eval_time: 9m, exp_samples: [] }
+      - expr: count(ALERTS{alertname="FencelineAppsRunningOut", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{ labels: "{}", value: 1 }]

@@ -84,3 +84,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot write or read its archive."
+      - alert: FencelineDiskFilling
+        expr: fenceline_disk_seconds_left < 3 * 86400 or fenceline_disk_free_bytes < 0.15 * fenceline_disk_size_bytes
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is 85% full, or will be full within three days."
+      - alert: FencelineDiskAlmostFull
+        expr: fenceline_disk_low == 1 or fenceline_disk_seconds_left < 4 * 3600
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is almost full. New grants will be refused, and then the node will stop."
+      - alert: FencelineAppsRunningOut
+        expr: min(fenceline_apps_left) < 500000 or max(-delta(fenceline_apps_left[1h])) > 20000
+        labels: { severity: warning }
+        annotations:
+          summary: Half of the cluster's million apps are used, or a caller is naming new ones fast. They never come back.

@@ -39,6 +39,7 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.history.History;
 import io.fenceline.log.CredentialRecords;
 import io.fenceline.log.Service;
+import io.fenceline.log.share.FairPool;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.DeploymentOptions;
@@ -54,7 +55,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -78,7 +78,7 @@ final class HttpApi implements AutoCloseable {
           new VertxOptions()
               .setEventLoopPoolSize(EVENT_LOOPS)
               .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-  private final List<ExecutorService> pools = new ArrayList<>();
+  private final List<FairPool> pools = new ArrayList<>();
   private final ScheduledExecutorService certificateTimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("api-certificate").daemon().factory());
@@ -182,14 +182,12 @@ final class HttpApi implements AutoCloseable {
     vertx.close().await();
     certificateTimer.close();
 
-    pools.forEach(ExecutorService::close);
+    pools.forEach(FairPool::close);
   }
 
-  /** Admission bounds its queue. */
+  /** One token gets so many threads. Admission bounds the queue. */
   private Executor pool(String name, int threads) {
-    pools.add(
-        Executors.newFixedThreadPool(
-            threads, Thread.ofPlatform().name("api-" + name + "-", 1).daemon().factory()));
+    pools.add(new FairPool("api-" + name, threads));
     return pools.getLast();
   }
 

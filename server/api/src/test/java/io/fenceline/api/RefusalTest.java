@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.slf4j.LoggerFactory;
@@ -140,8 +141,11 @@ class RefusalTest extends OnHeldNode {
   }
 
   @Test
-  void queuingRevokesShutOutGrantsAndQueriesButNotRevokesOrStatus() throws Exception {
+  void queuingRevokesLeaveATokenASixteenthOfItsGrantsAndQueries() throws Exception {
     queueRevokes(1_501);
+    var _ = Stream.generate(() -> http.sendAsync("POST", "/v1/grants", GRANT)).limit(64).toList();
+    var _ = Stream.generate(() -> http.sendAsync("POST", "/v1/searches", "{}")).limit(4).toList();
+    await().until(() -> node.service().held.size() == 1_501 + 64 + 4);
 
     for (Http.Response refused :
         List.of(http.post("/v1/grants", GRANT), http.post("/v1/searches", "{}"))) {
@@ -150,7 +154,11 @@ class RefusalTest extends OnHeldNode {
     }
     assertThat(http.get("/v1/status").status()).isEqualTo(200);
 
-    queueRevokes(RequestKind.REVOKE.maxOpen);
+    Token other = cluster.files.issueToken("portal", Set.of(Role.GRANT));
+    var _ = http.as(other.text()).sendAsync("POST", "/v1/grants", GRANT);
+    await().until(() -> node.service().held.size() == 1_501 + 65 + 4);
+
+    queueRevokes(RequestKind.REVOKE.maxOpen + 65 + 4);
     assertThat(http.post("/v1/revokes", GRANT).json().get("retry_after_millis").asInt())
         .isPositive();
   }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * needs next, so progress costs only as much as the waiters that it concerns.
  */
 final class Waiters {
-  static final int LIMIT = 65_536;
+  /** Twice what the API allows one token. */
+  static final int LIMIT = 131_072;
 
   private static final class Waiter {
     final CompletableFuture<Void> future = new CompletableFuture<>();

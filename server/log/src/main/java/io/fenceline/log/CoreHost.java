@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.history.History;
 import io.fenceline.log.core.Committed;
@@ -64,6 +65,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   private final WorkingState state;
   private final LoggedWithdrawals withdrawals;
   private final DataOrigin origin;
+  private final DiskSpace disk;
   private final LogOptions.StandIn standIn;
   private final AppendedEntries appended;
   private final CoreThread thread;
@@ -92,12 +94,14 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
       WorkingState state,
       LoggedWithdrawals withdrawals,
       DataOrigin origin,
+      DiskSpace disk,
       LogOptions.StandIn standIn,
       Consumer<Core> afterStep,
       Consumer<Throwable> onFatal) {
     this.state = state;
     this.withdrawals = withdrawals;
     this.origin = origin;
+    this.disk = disk;
     this.standIn = standIn;
     this.afterStep = afterStep;
     appended = new AppendedEntries(state::readAhead, state.readers());
@@ -313,7 +317,8 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   private List<String> findDiskWarnings() {
     History history = state.history();
-    return Stream.concat(
+    return Streams.concat(
+            disk.warning().stream(),
             history
                 .mending()
                 .describeLoss()

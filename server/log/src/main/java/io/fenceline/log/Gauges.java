@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class Gauges {
   private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
   private volatile long oldestOpenNanos;
+  private volatile int appsLeft = Limits.APPS;
   private final Set<String> sites = new HashSet<>();
   private volatile @Nullable MeterRegistry registry;
 
-  void update(ClusterStatus latest, long latestOldestOpenNanos) {
+  void update(ClusterStatus latest, long latestOldestOpenNanos, int latestAppsLeft) {
+    appsLeft = latestAppsLeft;
     status = latest;
     oldestOpenNanos = latestOldestOpenNanos;
     MeterRegistry meters = registry;
@@ -50,6 +52,7 @@ final class Gauges {
     gauge(meters, "position", () -> status.getPosition());
     gauge(meters, "term", () -> status.getTerm());
     gauge(meters, "grants", () -> status.getGrants());
+    gauge(meters, "apps.left", () -> appsLeft);
     gauge(meters, "receipts.open", () -> status.getOpenReceipts());
     gauge(meters, "receipts.oldest.open.seconds", () -> oldestOpenNanos / 1e9);
     gauge(meters, "holds.open", () -> status.getOpenHolds());

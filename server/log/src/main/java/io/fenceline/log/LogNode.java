@@ -83,6 +83,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final LoggedWithdrawals loggedWithdrawals = new LoggedWithdrawals();
   private final Closer parts;
   private final Gauges gauges = new Gauges();
+  private final RoomForGrants room = new RoomForGrants();
   private final HeapGoal heap = new HeapGoal();
   private final CatchUp catchUp = new CatchUp();
   private final ReadBarrier barrier = new ReadBarrier();
@@ -123,7 +124,11 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(
         ClockSampleFile.keep(options.directory().resolve("witnesses"), hostClocks, clock)::close);
     DataOrigin origin = new DataOrigin(options.unclaimed() ? raft.credential() : null);
-    host = new CoreHost(state, loggedWithdrawals, origin, options.standIn(), this::chores, onFatal);
+    DiskSpace disk = parts.register(new DiskSpace());
+    disk.watch(options.directory(), meters);
+    host =
+        new CoreHost(
+            state, loggedWithdrawals, origin, disk, options.standIn(), this::chores, onFatal);
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);
@@ -203,7 +208,7 @@ public final class LogNode implements Service, AutoCloseable {
       stamped.getLiftBuilder().setRequested(now());
     }
     return stalls
-        .watch(call(Call.newBuilder().setRequest(stamped).setToken(token)))
+        .watch(room.pass(Call.newBuilder().setRequest(stamped).setToken(token), this::call))
         .thenApply(reply ->
             reply.hasRejection()
                 ? Answer.newBuilder().setRejection(reply.getRejection()).build()
@@ -392,7 +397,9 @@ public final class LogNode implements Service, AutoCloseable {
       // So that a follower which has stopped applying finds out, even if nobody asks it anything.
       var _ = catchUp();
     }
-    gauges.update(core.ownStatus(), core.oldestOpenNanos());
+    ClusterStatus status = core.ownStatus();
+    gauges.update(status, core.oldestOpenNanos(), state.ledger().apps().room());
+    room.update(status.getNodesList());
     heap.fit(state.ledger().grantCount(), state.ledger().endDates().inMemory());
   }
 }

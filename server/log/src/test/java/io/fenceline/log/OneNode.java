@@ -223,8 +223,14 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   CompletableFuture<Reply> offer(Request request) {
+    return offer("", request);
+  }
+
+  CompletableFuture<Reply> offer(String token, Request request) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    core.call(Call.newBuilder().setRequest(Requests.canonical(request)).build(), reply::complete);
+    core.call(
+        Call.newBuilder().setRequest(Requests.canonical(request)).setToken(token).build(),
+        reply::complete);
     return reply;
   }
 

@@ -75,7 +75,8 @@ public record LogClient(Service service, Confinement confinement) {
         call.await(
             CompletableFuture.completedFuture(request)
                 .thenComposeAsync(
-                    made -> confinement.submit(call.token(), made.get().build()), workers)));
+                    made -> confinement.submit(call.token(), made.get().build()),
+                    call.turnsOn(workers))));
   }
 
   private static Future<Answer> checked(ApiCall call, Future<Answer> answered) {
@@ -101,7 +102,10 @@ public record LogClient(Service service, Confinement confinement) {
       case KIND_HOLDS_OFF ->
           HOLDS_OFF.because(reason + "; see 'fenceline hold fleet-upgraded --help'");
       case KIND_OUTRANKED -> FORBIDDEN.because(reason);
-      case KIND_OVERLOADED -> OVERLOADED.retryAfter(OVERLOADED_RETRY_MILLIS, reason);
+      case KIND_OVERLOADED ->
+          rejection.getLasting()
+              ? OVERLOADED.because(reason)
+              : OVERLOADED.retryAfter(OVERLOADED_RETRY_MILLIS, reason);
       case KIND_UNAVAILABLE, KIND_UNSPECIFIED, UNRECOGNIZED -> unavailable(reason);
     };
   }

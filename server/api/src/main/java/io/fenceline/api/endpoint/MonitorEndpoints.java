@@ -51,7 +51,7 @@ public record MonitorEndpoints(
                 status ->
                     Reply.json(
                         StatusReplies.of(node, status, history.roster().absent(), credentials)),
-                workers));
+                call.turnsOn(workers)));
   }
 
   private Future<Reply> metrics(ApiCall call) {

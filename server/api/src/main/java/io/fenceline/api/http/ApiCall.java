@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.api.Token;
 import io.fenceline.base.Clock;
 import io.fenceline.client.FencelineException;
+import io.fenceline.log.share.FairPool;
+import io.fenceline.log.share.Shares;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -26,13 +28,14 @@ public final class ApiCall {
   private final @Nullable Token token;
   private final RequestFields parameters;
   private final Admission admission;
-  private final Admission.Permits ownPermits;
-  private final ByteBudget.Account account;
-  private final ByteBudget.Account bodyAccount;
+  private final String caller;
+  private final Shares.Account account;
+  private final Shares.Account bodyAccount;
   private final boolean keepsConnection;
   private final long arrivedNanos = Clock.system().bootNanos();
   private final long sentAfter;
   private RequestKind kind;
+  private Shares.Account ownPermits;
   private int permits = 1;
   private boolean confirmed;
   private long heldBytes;
@@ -52,13 +55,13 @@ public final class ApiCall {
     this.parameters = parameters;
     this.admission = admission;
     this.kind = kind;
-    String caller = token == null ? "" : token.id();
-    ownPermits = admission.of(caller);
+    caller = token == null ? "" : token.id();
+    ownPermits = admission.of(caller, kind);
     account = admission.calls.of(caller);
     bodyAccount = kind.isBatch() ? admission.batches.of(caller) : account;
     admission.enter(ownPermits, kind, permits);
     if (token != null && !tryToHold(transport.overheadBytes())) {
-      admission.leave(ownPermits, kind, permits);
+      ownPermits.giveBack(permits);
       throw noMemory();
     }
     // A stream is as busy as the calls on it.
@@ -74,7 +77,7 @@ public final class ApiCall {
   }
 
   /** Its token's share of the node's memory. */
-  ByteBudget.Account account() {
+  Shares.Account account() {
     return account;
   }
 
@@ -189,7 +192,12 @@ public final class ApiCall {
 
   /** Does heavy work off the event loops. */
   public <T> Future<T> offload(Executor workers, Supplier<T> work) {
-    return await(CompletableFuture.supplyAsync(work, workers));
+    return await(CompletableFuture.supplyAsync(work, turnsOn(workers)));
+  }
+
+  /** Those workers, with the tasks charged to this call's token. */
+  public Executor turnsOn(Executor workers) {
+    return FairPool.charging(caller, workers);
   }
 
   /** Takes a permit for each revoke of a group, or throws if there are none. */
@@ -200,19 +208,25 @@ public final class ApiCall {
 
   /** Gives up this request's permit for one among {@code other}, or throws if there is none. */
   public void become(RequestKind other) {
-    admission.enter(ownPermits, other, permits);
-    admission.leave(ownPermits, kind, permits);
-    kind = other;
+    Shares.Account next = admission.of(caller, other);
+    admission.enter(next, other, permits);
+    moveTo(next, other);
   }
 
   /** Gives up this request's permit for one among those that wait, if there is one. */
   public boolean tryToWait() {
-    boolean taken = admission.tryEnter(ownPermits, RequestKind.WAIT, permits);
+    Shares.Account waits = admission.of(caller, RequestKind.WAIT);
+    boolean taken = waits.tryTake(permits);
     if (taken) {
-      admission.leave(ownPermits, kind, permits);
-      kind = RequestKind.WAIT;
+      moveTo(waits, RequestKind.WAIT);
     }
     return taken;
+  }
+
+  private void moveTo(Shares.Account taken, RequestKind other) {
+    ownPermits.giveBack(permits);
+    ownPermits = taken;
+    kind = other;
   }
 
   void leave() {
@@ -221,6 +235,6 @@ public final class ApiCall {
     if (keepsConnection) {
       transport.connection().callEnded();
     }
-    admission.leave(ownPermits, kind, permits);
+    ownPermits.giveBack(permits);
   }
 }

@@ -53,7 +53,7 @@ public final class ApiMeters {
     }
     Map.of("calls", admission.calls, "batches", admission.batches)
         .forEach((name, budget) ->
-            Gauge.builder("fenceline.api.held.bytes", budget::usedBytes)
+            Gauge.builder("fenceline.api.held.bytes", budget::used)
                 .tag("kind", name)
                 .register(registry));
     new JvmMemoryMetrics().bindTo(registry);

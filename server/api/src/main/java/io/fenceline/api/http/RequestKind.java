@@ -34,7 +34,9 @@ public enum RequestKind {
   private static final int SMALL = ApiProtocol.MAX_SMALL_BODY_BYTES;
   private static final int LARGE = 8 << 20;
 
+  /** For a token that is alone. */
   public final int maxOpen;
+
   final int maxBodyBytes;
   final int retryMillis;
   final boolean yieldsToRevokes;

@@ -3,37 +3,65 @@ package io.fenceline.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.log.share.Shares;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
+  private final Admission admission = new Admission(ApiLimits.DEFAULT);
+  private final List<Shares.Account> inUse = new ArrayList<>();
+
   @ParameterizedTest
   @EnumSource(names = "PUBLIC", mode = EnumSource.Mode.EXCLUDE)
   void noTokenCanUseUpAKindOfRequest(RequestKind kind) {
-    Admission admission = new Admission(ApiLimits.DEFAULT);
-    Admission.Permits greedy = admission.of("greedy");
-    assertThat(admission.tryEnter(greedy, kind, kind.maxOpen)).isTrue();
-    assertThat(admission.tryEnter(greedy, kind, 1)).isFalse();
+    assertThat(fill("greedy", kind)).isEqualTo(kind.maxOpen);
 
-    assertThat(admission.tryEnter(admission.of("other"), kind, 1)).isTrue();
+    assertThat(refusal("other", kind)).isNull();
 
-    admission.leave(greedy, kind, kind.maxOpen);
+    admission.of("greedy", kind).giveBack(kind.maxOpen);
     assertThat(admission.open(kind)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"PUBLIC", "BUNDLE"},
+      mode = EnumSource.Mode.EXCLUDE)
+  void threeTokensAtEveryLimitAtOnceLeaveRoomForAFourth(RequestKind wanted) {
+    for (String greedy : List.of("a", "b", "c")) {
+      for (RequestKind kind : RequestKind.values()) {
+        if (kind != RequestKind.PUBLIC) {
+          fill(greedy, kind);
+        }
+      }
+    }
+
+    assertThat(refusal("modest", wanted)).isNull();
   }
 
   @Test
   void aBulkRevokeLeavesRoomForAGrant() {
-    Admission admission = new Admission(ApiLimits.DEFAULT);
-    admission.enter(
-        admission.of("bulk"), RequestKind.REVOKE_BATCH, RequestKind.REVOKE_BATCH.maxOpen);
+    fill("bulk", RequestKind.REVOKE_BATCH);
 
-    assertThat(catchThrowable(() -> admission.enter(admission.of("portal"), RequestKind.GRANT, 1)))
-        .as("another caller's grant")
-        .isNull();
-    Admission.Permits loader = admission.of("loader");
-    admission.enter(loader, RequestKind.GRANT_BATCH, 1);
-    assertThat(catchThrowable(() -> admission.enter(loader, RequestKind.GRANT_BATCH, 1)))
+    assertThat(refusal("portal", RequestKind.GRANT)).as("another caller's grant").isNull();
+    assertThat(refusal("loader", RequestKind.GRANT_BATCH)).isNull();
+    assertThat(refusal("loader", RequestKind.GRANT_BATCH))
         .hasMessageContaining("revokes are queuing");
+  }
+
+  private int fill(String token, RequestKind kind) {
+    int taken = 0;
+    while (refusal(token, kind) == null) {
+      taken++;
+    }
+    return taken;
+  }
+
+  private @Nullable Throwable refusal(String token, RequestKind kind) {
+    inUse.add(admission.of(token, kind));
+    return catchThrowable(() -> admission.enter(inUse.getLast(), kind, 1));
   }
 }

@@ -369,7 +369,7 @@ public final class Core {
       return;
     }
     switch (call.getKindCase()) {
-      case REQUEST -> leader.request(call.getRequest(), reply, clock.bootNanos());
+      case REQUEST -> leader.request(call.getRequest(), call.getToken(), reply, clock.bootNanos());
       case STATUS -> reply.accept(Calls.question(this::status));
       case PROGRESS -> {
         Sealer sealer = leader.sealer();

@@ -124,7 +124,7 @@ final class Leader {
     this.reads = reads;
     this.pacer = new RequestPacer(nowNanos);
     this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
-    this.weigher = new RequestWeigher(ledger.loads(), ledger::isRepeat, intake);
+    this.weigher = new RequestWeigher(ledger, intake);
     this.lastEvictionNanos = nowNanos;
   }
 
@@ -159,7 +159,7 @@ final class Leader {
         });
   }
 
-  void request(Request request, Consumer<Reply> reply, long nowNanos) {
+  void request(Request request, String caller, Consumer<Reply> reply, long nowNanos) {
     boolean closed = ledger.recoveries().isClosed();
     // Leases from before the opening were given in spite of overdue ends.
     if (request.hasConfirm() && !Requests.isRead(request) && expirer.isOverdue()) {
@@ -168,7 +168,7 @@ final class Leader {
               .setRejection(closed ? Recoveries.STILL_CLOSED : EndDates.STILL_ENDING)
               .build());
     } else {
-      weigher.offer(request, reply, nowNanos);
+      weigher.offer(request, caller, reply, nowNanos);
     }
   }
 
@@ -177,7 +177,7 @@ final class Leader {
     if (request.hasLift()) {
       stamped.getLiftBuilder().setRequested(time.get());
     }
-    request(stamped.build(), reply, steppedNanos);
+    request(stamped.build(), "", reply, steppedNanos);
   }
 
   private void refuse(Intake.PendingRequest pending) {

@@ -5,21 +5,22 @@ import static com.google.common.base.Preconditions.checkState;
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.log.share.Shares;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's admission control. Entries are applied in order, so whatever is admitted delays
  * every later revoke and renewal. Work is weighed in items: see {@link RequestWeigher}.
  *
  * <p>A small request is admitted or refused at once. A large one queues, since sending it again
- * would cost more than applying it. While a revoke queues for the log, only small grants and
- * lookups pass, and only within a share that is kept for them.
+ * would cost more than applying it. Callers take turns there, by the weight that each has had.
+ * While a revoke queues for the log, small grants and lookups pass only within a reserve, of which
+ * each caller has its {@link Shares share}.
  */
 public final class Intake {
   public static final Rejection AT_CAPACITY =
@@ -39,8 +40,11 @@ public final class Intake {
 
   private static final int GRANT_BUDGET = 30_000;
 
-  /** Small grants and lookups always have this much: 3,000 a second, behind the longest backlog. */
-  private static final int SMALL_GRANTS_SHARE = 8_250;
+  /**
+   * A caller always has this much for its small grants and lookups, and as much for its other small
+   * requests, whatever else is in flight: 3,000 a second, behind the longest backlog.
+   */
+  private static final int RESERVE = 8_250;
 
   /**
    * The budgets are counts, which take longer on a starved machine. So batches are also limited by
@@ -66,11 +70,6 @@ public final class Intake {
   /** How long after a request more are expected, so that batches leave them capacity. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int MAX_QUEUED = 32;
-
-  /** Well within the time that its caller waits for an answer. */
-  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** Asking whether the hosts keep up reads the state of each. */
   private static final long HOSTS_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -82,9 +81,23 @@ public final class Intake {
     boolean keepUp(int itemsInFlight, long nowNanos);
   }
 
-  /** A request, and where its one reply goes. */
+  /**
+   * A request, and where its one reply goes.
+   *
+   * @param reserve the account that holds its weight, if it was admitted from a reserve
+   */
   public record PendingRequest(
-      Request request, int weight, int effort, Consumer<Reply> reply, long sinceNanos) {
+      Request request,
+      String caller,
+      int weight,
+      int effort,
+      Consumer<Reply> reply,
+      long sinceNanos,
+      Shares.@Nullable Account reserve) {
+
+    PendingRequest from(Shares.Account account) {
+      return new PendingRequest(request, caller, weight, effort, reply, sinceNanos, account);
+    }
 
     boolean isLarge() {
       return weight > LARGE_ABOVE;
@@ -109,15 +122,16 @@ public final class Intake {
   private final Consumer<PendingRequest> admit;
   private final Consumer<PendingRequest> refuse;
   private final Hosts hosts;
-  private final Deque<PendingRequest> largeRevokes = new ArrayDeque<>();
-  private final Deque<PendingRequest> bulk = new ArrayDeque<>();
+  private final BatchQueue largeRevokes = new BatchQueue();
+  private final BatchQueue bulk = new BatchQueue();
+  private final Shares grantsReserve = Shares.givingOne(RESERVE);
+  private final Shares urgentReserve = Shares.givingOne(RESERVE);
   private final SmallRequestCost smallCost = new SmallRequestCost();
   private int inFlight;
   private int smallInFlight;
   private int bulkInFlight;
   private int effortInFlight;
   private int largeInFlight;
-  private int smallGrantsInFlight;
   private long nanosPerItem;
   private boolean batchTimed;
   private long noSmallGrantsFromNanos;
@@ -145,11 +159,21 @@ public final class Intake {
     } else if (pending.isSmallGrant()) {
       noSmallGrantsFromNanos = nowNanos + QUIET_NANOS;
     }
-    Deque<PendingRequest> queue = pending.isBulk() ? bulk : largeRevokes;
-    if (pending.isLarge() && queue.size() < MAX_QUEUED) {
-      queue.add(pending);
+    if (!pending.isLarge()) {
+      offerSmall(pending);
+    } else if ((pending.isBulk() ? bulk : largeRevokes).offer(pending)) {
       admitLargeRevokes(nowNanos);
-    } else if (!pending.isLarge() && fits(pending, nowNanos)) {
+    } else {
+      refuse.accept(pending);
+    }
+  }
+
+  private void offerSmall(PendingRequest pending) {
+    Shares.Account reserve =
+        (pending.isSmallGrant() ? grantsReserve : urgentReserve).of(pending.caller());
+    if (effortFits(pending) && reserve.tryTake(pending.weight())) {
+      admit(pending.from(reserve));
+    } else if (fits(pending, pending.sinceNanos())) {
       admit(pending);
     } else {
       refuse.accept(pending);
@@ -172,6 +196,9 @@ public final class Intake {
       smallCost.applied(pending.weight(), applyNanos);
     }
     count(pending, -1);
+    if (pending.reserve() != null) {
+      pending.reserve().giveBack(pending.weight());
+    }
     checkState(inFlight >= 0 && bulkInFlight >= 0, "a request was settled twice");
   }
 
@@ -182,8 +209,8 @@ public final class Intake {
 
   public void step(long nowNanos) {
     admitLargeRevokes(nowNanos);
-    while (firstFits(bulk, nowNanos) && bulkFits(bulk.getFirst(), nowNanos)) {
-      admit(bulk.removeFirst());
+    while (firstFits(bulk, nowNanos) && bulkFits(bulk.first(), nowNanos)) {
+      admit(bulk.take());
     }
   }
 
@@ -196,7 +223,6 @@ public final class Intake {
     effortInFlight += sign * pending.effort();
     smallInFlight += pending.isLarge() ? 0 : sign * pending.weight();
     largeInFlight += pending.isLarge() ? sign * pending.weight() : 0;
-    smallGrantsInFlight += pending.isSmallGrant() ? sign * pending.weight() : 0;
     if (pending.isBulk()) {
       bulkInFlight += sign * pending.weight();
     } else {
@@ -207,7 +233,7 @@ public final class Intake {
   private void admitLargeRevokes(long nowNanos) {
     while (firstFits(largeRevokes, nowNanos) && nowNanos - askHostsNanos >= 0) {
       if (hosts.keepUp(inFlight, nowNanos)) {
-        admit(largeRevokes.removeFirst());
+        admit(largeRevokes.take());
       } else {
         askHostsNanos = nowNanos + HOSTS_RETRY_NANOS;
       }
@@ -215,25 +241,27 @@ public final class Intake {
   }
 
   /** First refuses those that have waited too long. */
-  private boolean firstFits(Deque<PendingRequest> queue, long nowNanos) {
-    while (!queue.isEmpty() && nowNanos - queue.getFirst().sinceNanos() > MAX_WAIT_NANOS) {
-      refuse.accept(queue.removeFirst());
+  private boolean firstFits(BatchQueue queue, long nowNanos) {
+    if (queue.isEmpty()) {
+      return false;
     }
-    return !queue.isEmpty() && fits(queue.getFirst(), nowNanos);
+    queue.dropStale(nowNanos).forEach(refuse);
+    return !queue.isEmpty() && fits(queue.first(), nowNanos);
+  }
+
+  private boolean effortFits(PendingRequest pending) {
+    int budget = pending.isLarge() ? EFFORT_BUDGET : SMALL_EFFORT_BUDGET;
+    return pending.effort() == 0 || effortInFlight + pending.effort() <= budget;
   }
 
   private boolean fits(PendingRequest pending, long nowNanos) {
-    int effortBudget = pending.isLarge() ? EFFORT_BUDGET : SMALL_EFFORT_BUDGET;
-    if (pending.effort() > 0 && effortInFlight + pending.effort() > effortBudget) {
+    if (!effortFits(pending)) {
       return false;
     }
     if (pending.isLarge()
         && largeInFlight > 0
         && (largeInFlight + pending.weight()) * nanosPerItem > BACKLOG_NANOS) {
       return false;
-    }
-    if (pending.isSmallGrant() && smallGrantsInFlight + pending.weight() <= SMALL_GRANTS_SHARE) {
-      return true;
     }
     boolean mayFlood =
         pending.isSmallGrant() || (!pending.isLarge() && Requests.isFed(pending.request()));
@@ -246,7 +274,7 @@ public final class Intake {
     if (pending.yieldsToRevokes()) {
       // A revoke that waits only for the hosts would gain nothing by their refusal.
       return after <= GRANT_BUDGET
-          && (largeRevokes.isEmpty() || fits(largeRevokes.getFirst(), nowNanos));
+          && (largeRevokes.isEmpty() || fits(largeRevokes.first(), nowNanos));
     }
     if (!pending.isLarge()) {
       return after <= URGENT_BUDGET;

@@ -1,6 +1,7 @@
 package io.fenceline.log.intake;
 
 import io.fenceline.log.Limits;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -25,19 +26,22 @@ public final class RequestWeigher {
 
   private final RequestCosts costs;
   private final Intake intake;
+  private final NewApps newApps;
+
+  /** Such a request has taken effect, and so is never refused as too heavy. */
   private final Predicate<Request> isRepeat;
 
   /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
   private final Map<String, Integer> growing = new HashMap<>();
 
-  /** A request that {@code isRepeat} has taken effect, and so is never refused as too heavy. */
-  public RequestWeigher(RequestCosts costs, Predicate<Request> isRepeat, Intake intake) {
-    this.isRepeat = isRepeat;
-    this.costs = costs;
+  public RequestWeigher(Ledger ledger, Intake intake) {
+    this.isRepeat = ledger::isRepeat;
+    this.costs = ledger.loads();
+    this.newApps = new NewApps(app -> ledger.apps().isNumbered(app), () -> ledger.apps().room());
     this.intake = intake;
   }
 
-  public void offer(Request request, Consumer<Reply> reply, long nowNanos) {
+  public void offer(Request request, String caller, Consumer<Reply> reply, long nowNanos) {
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null && !isRepeat.test(request)) {
       reply.accept(Reply.newBuilder().setRejection(excess).build());
@@ -45,9 +49,17 @@ public final class RequestWeigher {
     }
     long load = Math.min(costs.of(request, growing), Limits.REQUEST_LOAD);
     int effort = load == 0 ? 0 : (int) Math.min(costs.effortOf(request, growing), 2 * load);
-    Consumer<Reply> answer = request.hasGrant() ? growingUntil(request.getGrant(), reply) : reply;
+    Consumer<Reply> answer = reply;
+    if (request.hasGrant()) {
+      answer = newApps.admit(request.getGrant(), caller, reply, nowNanos);
+      if (answer == null) {
+        return;
+      }
+      answer = growingUntil(request.getGrant(), answer);
+    }
     intake.offer(
-        new Intake.PendingRequest(request, weigh(request, load), effort, answer, nowNanos));
+        new Intake.PendingRequest(
+            request, caller, weigh(request, load), effort, answer, nowNanos, null));
   }
 
   static int weigh(Request request, long load) {

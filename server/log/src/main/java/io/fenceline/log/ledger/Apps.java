@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.base.Texts;
+import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.AppRow;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -38,6 +39,15 @@ public final class Apps {
   /** Over all apps. */
   public int liveGrants() {
     return liveGrants;
+  }
+
+  /** How many more can be granted anything. A number is never freed, since cells only rise. */
+  public int room() {
+    return Math.min(Limits.APPS - granted, Limits.APP_NUMBERS - count());
+  }
+
+  public boolean isNumbered(String canonicalName) {
+    return byCanonicalName.containsKey(canonicalName);
   }
 
   /** How many have been granted anything. */

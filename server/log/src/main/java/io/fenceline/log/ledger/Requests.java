@@ -18,6 +18,11 @@ public final class Requests {
     return Rejection.newBuilder().setKind(kind).setReason(reason).build();
   }
 
+  /** A refusal for want of something that no retry will find soon. */
+  public static Rejection usedUp(String reason) {
+    return rejection(Rejection.Kind.KIND_OVERLOADED, reason).toBuilder().setLasting(true).build();
+  }
+
   public static boolean revokes(Request request) {
     return request.hasRevoke() || request.hasGroup();
   }

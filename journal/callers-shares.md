@@ -1,0 +1,29 @@
+# Callers' shares
+
+## The problem
+A stress test showed three ways in which one token, within the stated limits, harmed the others. One that kept 20,000 single revokes open held up everyone's grants for 11 s. One with 48 summaries
+open made another's proof take 9 to 12 s. One named a million apps in 26 s, after which nobody could name another.
+
+The code had three rules for sharing and two places with none. Memory went by "less than is free". Open requests had a quarter more for tokens that held under a sixteenth. Grants were refused
+outright while anyone's revokes queued. The threads for reads and the leader's queues were first come, first served, and the leader did not know who was calling.
+
+## The choice
+The rule for memory became the only one (`Shares`): a caller gets more only while it holds less than is free. It needs no count of callers, no timer and no setting, and k greedy callers leave one
+part in k + 1 free. It now covers bytes, each kind's open requests, threads, places in the leader's queues, and the leader's two reserves for small requests. Each total is twice what a lone caller had
+before, so a lone caller sees no change. Where work waits, `FairQueue` serves the caller that has been charged least: in weight at the leader, and in measured time on the threads.
+
+| Option | Why not |
+| --- | --- |
+| Only a fair queue before the two threads | A summary takes over a second and cannot be stopped, so a proof would still wait for one. A free thread is needed. Not built. |
+| Cutting summaries into steps | It mends one endpoint. Searches, lists and the next slow read would each need the same. Not built. |
+| No priority for revokes at the API | Simpler, but the promise says that they come first. A token now keeps a sixteenth of its grants and searches while they queue, which is the rule that bulk revokes already had. |
+| A fixed rate of new apps | The leader keeps the count in memory, so ten changes of leader would allow ten bursts. A tenth of what is left cannot reach the end that way, and needs no change of format. |
+| Freeing an app's number | Cells only rise, and patients' rows name apps by number. It needs a change of format and a model, and is not built. |
+
+The history's limit on waiters was equal to one token's limit on waits, so it was doubled.
+
+A 429 with a hint makes the Java client retry for 30 s. Refused grants would then fill its queue of 60,000 calls, and it would refuse that caller's revokes. So the refusals that last (new apps, full disks)
+carry no hint, and fail at once.
+
+## What is still shared in order of arrival
+The log is one queue, so a modest caller waits behind whatever is in flight. So are the API's event loops, its connections (which have no token until their first request), and the budget for requests on large rows.

@@ -1,0 +1,97 @@
+package io.fenceline.log.intake;
+
+import io.fenceline.log.ledger.Requests;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Reply;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one token from using up the apps, whose numbers never come back. In a day it may name a
+ * tenth of those that were left when it named its first. A new leader begins a new day, but from
+ * what is left then, so the alert at one half comes long before the end however often that happens.
+ */
+final class NewApps {
+  private static final Logger LOG = LoggerFactory.getLogger(NewApps.class);
+  private static final int PARTS = 10;
+  private static final long DAY_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  /** One token's. */
+  private static final class Day {
+    final long beganNanos;
+    final int allowed;
+
+    /** With those of its requests that have no answer yet. */
+    int named;
+
+    boolean reported;
+
+    Day(long beganNanos, int allowed) {
+      this.beganNanos = beganNanos;
+      this.allowed = allowed;
+    }
+  }
+
+  private final Predicate<String> isNumbered;
+  private final IntSupplier room;
+  private final Map<String, Day> days = new HashMap<>();
+
+  NewApps(Predicate<String> isNumbered, IntSupplier room) {
+    this.isNumbered = isNumbered;
+    this.room = room;
+  }
+
+  /** Returns where the request's reply must go, or null if it has refused the request. */
+  @Nullable Consumer<Reply> admit(
+      GrantRequest request, String token, Consumer<Reply> reply, long nowNanos) {
+    Set<String> fresh = new HashSet<>();
+    String last = "";
+    for (GrantItem item : request.getItemsList()) {
+      String app = item.getTarget().getApp();
+      if (!app.equals(last) && !isNumbered.test(app)) {
+        fresh.add(app);
+      }
+      last = app;
+    }
+    // The ledger refuses the second kind for good, and says so.
+    if (fresh.isEmpty() || fresh.size() > room.getAsInt()) {
+      return reply;
+    }
+    Day day = days.get(token);
+    if (day == null || nowNanos - day.beganNanos >= DAY_NANOS) {
+      day = new Day(nowNanos, Math.ceilDiv(room.getAsInt(), PARTS));
+      days.put(token, day);
+    }
+    if (day.named + fresh.size() > day.allowed) {
+      reply.accept(Reply.newBuilder().setRejection(refusal(token, day, fresh.size())).build());
+      return null;
+    }
+    day.named += fresh.size();
+    Day charged = day;
+    return answer -> {
+      charged.named -= (int) fresh.stream().filter(isNumbered.negate()).count();
+      reply.accept(answer);
+    };
+  }
+
+  private static Rejection refusal(String token, Day day, int more) {
+    if (!day.reported) {
+      day.reported = true;
+      LOG.warn("token {} is at its limit of {} new apps a day", token, day.allowed);
+    }
+    return Requests.usedUp(
+        "this token may name %d new apps a day, and this request has %d after %d; check that each app has one name"
+            .formatted(day.allowed, more, day.named));
+  }
+}

@@ -56,6 +56,16 @@ class HostClockSamplesTest {
   }
 
   @Test
+  void aFollowerAsksLessOftenUntilItGivesAReceiptItsTime() {
+    List<OneNode.Agent> hosts = connect(200);
+    node.leader = "n2";
+
+    assertThat(answer(hosts, 1_000)).isEqualTo(25);
+    var _ = printed(node.hostClocks, 0);
+    assertThat(answer(hosts, 1_000)).isEqualTo(100);
+  }
+
+  @Test
   void hostsExposeWrongNodesUntilTheyHaveBeenSilentForThirtySeconds() {
     answer(connect(3), 100);
     assertTrueDespiteWrongNodes(node.hostClocks);

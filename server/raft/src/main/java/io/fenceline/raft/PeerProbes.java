@@ -48,12 +48,10 @@ import org.jspecify.annotations.Nullable;
 final class PeerProbes {
   /**
    * One member is asked this often, in turn. A reading grows less certain by a fifth of its age, so
-   * this sets the width of {@link #now}.
+   * this sets the width of {@link #now}, to about 4 ms. The hosts' readings make a receipt's times
+   * wider than that anyway.
    */
-  private static final int PERIOD_MILLIS = 5;
-
-  /** For a leader on which {@link #now} has not been called recently. */
-  private static final int IDLE_LEADER_PERIOD_MILLIS = 12;
+  private static final int PERIOD_MILLIS = 12;
 
   /** For a follower on which {@link #now} has not been called recently. */
   private static final int IDLE_PERIOD_MILLIS = 25;
@@ -150,8 +148,8 @@ final class PeerProbes {
   }
 
   long periodMillis() {
-    int idleMillis = jraft.isLeading() ? IDLE_LEADER_PERIOD_MILLIS : IDLE_PERIOD_MILLIS;
-    return System.nanoTime() - readNanos < RECENT_NANOS ? PERIOD_MILLIS : idleMillis;
+    boolean stamps = jraft.isLeading() || System.nanoTime() - readNanos < RECENT_NANOS;
+    return stamps ? PERIOD_MILLIS : IDLE_PERIOD_MILLIS;
   }
 
   /** One thread calls this every period. */

@@ -208,7 +208,7 @@ final class Fleet {
       versions.send(knownLeader, PeerMessage.newBuilder().setReached(ledger.position()));
     }
     owesMark = false;
-    clocks.step(agents.links(), nowNanos);
+    clocks.step(agents.links(), knownLeader.isEmpty() || knownLeader.equals(self), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
       hosts.cohorts().forgetSilentParents(nowNanos);

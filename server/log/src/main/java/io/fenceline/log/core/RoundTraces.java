@@ -14,6 +14,8 @@ import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Seal;
+import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.raft.time.Interval;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Collection;
@@ -23,7 +25,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,7 @@ public final class RoundTraces {
 
   private final String node;
   private final Clock clock;
-  private final Supplier<Moment> time;
+  private final ReplicatedLog log;
   private final HostStates hosts;
   private final Map<Phase, Timer> timers = new EnumMap<>(Phase.class);
   private final NavigableMap<Long, TracedRound> open = new TreeMap<>();
@@ -59,7 +60,7 @@ public final class RoundTraces {
   RoundTraces(Core.Setting setting, HostStates hosts) {
     node = setting.node();
     clock = setting.clock();
-    time = setting.time();
+    log = setting.log();
     this.hosts = hosts;
     for (Phase phase : Phase.values()) {
       timers.put(
@@ -86,8 +87,11 @@ public final class RoundTraces {
           request.hasGroup()
               ? request.getGroup().getRequested()
               : request.getRevoke().getRequested();
-      long intakeNanos = nanosBetween(requested, ordered.getOrdered());
-      long commitNanos = nanosBetween(ordered.getOrdered(), time.get());
+      long intakeNanos = nanosBetween(Interval.of(requested), Interval.of(ordered.getOrdered()));
+      // An exact reading would have a follower probe the others' clocks as often as a leader.
+      long commitNanos =
+          nanosBetween(
+              Interval.of(ordered.getOrdered()).midpoint(), log.roughlyNow().time().midpoint());
       open.put(position, new TracedRound(position, intakeNanos, commitNanos, nowNanos));
     }
   }
@@ -151,8 +155,7 @@ public final class RoundTraces {
   }
 
   /** A group's moment spans those of its members, so this is the time of the oldest. */
-  private static long nanosBetween(Moment earlier, Moment later) {
-    return MICROSECONDS.toNanos(
-        Math.max(0, later.getEarliestMicros() - earlier.getEarliestMicros()));
+  private static long nanosBetween(Interval earlier, Interval later) {
+    return MICROSECONDS.toNanos(Math.max(0, later.earliestMicros() - earlier.earliestMicros()));
   }
 }

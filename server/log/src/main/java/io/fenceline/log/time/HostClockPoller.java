@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
 /**
  * Keeps the {@link HostClockSamples} up to date. It asks the connected hosts one at a time, in
  * random order, so its cost does not grow with the fleet, and asks the other nodes what they have
- * heard.
+ * heard. A follower that gives no receipt its time needs no narrow readings, and asks less often.
  */
 public final class HostClockPoller {
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -41,6 +41,7 @@ public final class HostClockPoller {
   private long roundNanos;
   private long peersNanos;
   private long registryVersion = -1;
+  private boolean hasHosts;
 
   public HostClockPoller(
       HostClockSamples hostClocks,
@@ -57,8 +58,9 @@ public final class HostClockPoller {
     peersNanos = nowNanos - PEERS_NANOS;
   }
 
-  public void step(Set<AgentConnection> connected, long nowNanos) {
-    if (nowNanos - turnNanos < TURN_NANOS) {
+  public void step(Set<AgentConnection> connected, boolean mayLead, long nowNanos) {
+    boolean urgent = mayLead || hostClocks.areWanted(nowNanos);
+    if (nowNanos - turnNanos < (urgent ? TURN_NANOS : ROUND_NANOS)) {
       return;
     }
     turnNanos = nowNanos;
@@ -70,7 +72,9 @@ public final class HostClockPoller {
       Collections.shuffle(round, random);
     }
     askNextHost(connected, question);
-    if (nowNanos - peersNanos >= (hostClocks.isEmpty(nowNanos) ? ROUND_NANOS : PEERS_NANOS)) {
+    long usualNanos = urgent ? PEERS_NANOS : 2 * PEERS_NANOS;
+    if (nowNanos - peersNanos
+        >= (hasHosts && hostClocks.isEmpty(nowNanos) ? ROUND_NANOS : usualNanos)) {
       peersNanos = nowNanos;
       toPeers.accept(PeerMessage.newBuilder().setClockQuestion(question));
     }
@@ -80,6 +84,7 @@ public final class HostClockPoller {
   public void follow(Registry registry) {
     if (registry.version() != registryVersion) {
       registryVersion = registry.version();
+      hasHosts = !registry.tables().isEmpty();
       hostClocks.setRegistered(registry.tables().stream().map(TableRow::getHost).collect(toSet()));
     }
   }

@@ -36,6 +36,8 @@ public final class HostClockSamples {
 
   private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** A reading widens by a fifth of its age, so this caps what silent hosts cost a receipt. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -72,6 +74,7 @@ public final class HostClockSamples {
   private Set<String> registered = Set.of();
   private final AtomicLong distrustEndsNanos = new AtomicLong(Long.MIN_VALUE);
   private volatile LogClock.@Nullable Measured measured;
+  private volatile long wantedUntilNanos = Long.MIN_VALUE;
 
   /** The log's time as this node last measured it in this boot, for the next {@code Core}. */
   public LogClock.@Nullable Measured measured() {
@@ -92,6 +95,7 @@ public final class HostClockSamples {
     List<Sample> earlier = latest;
     Stamp nodes = nodesNow.get();
     long nowNanos = nodes.bootNanos();
+    wantedUntilNanos = nowNanos + WANTED_NANOS;
     List<Sample> newest = newest(earlier, nowNanos);
     List<Interval> hosts = times(newest, _ -> true, nowNanos);
     if (ClusterTime.isDisputed(nodes.time(), hosts)
@@ -202,6 +206,11 @@ public final class HostClockSamples {
             .filter(each -> hosts.add(each.host()))
             .limit(MAX_HOSTS)
             .toList();
+  }
+
+  /** Whether this node has lately given a receipt its time. */
+  boolean areWanted(long nowNanos) {
+    return nowNanos < wantedUntilNanos;
   }
 
   public boolean isEmpty(long nowNanos) {

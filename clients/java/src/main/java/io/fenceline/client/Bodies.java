@@ -83,6 +83,15 @@ final class Bodies {
         });
   }
 
+  static byte[] ids(List<Long> ids) {
+    return object(
+        ids,
+        (out, unused) -> {
+          out.writeFieldName("ids");
+          out.writeArray(ids.stream().mapToLong(Long::longValue).toArray(), 0, ids.size());
+        });
+  }
+
   static byte[] grants(List<GrantCalls.Item> grants) {
     return list("grants", grants, Bodies::grant);
   }

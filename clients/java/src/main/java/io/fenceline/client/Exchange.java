@@ -3,6 +3,7 @@ package io.fenceline.client;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ record Exchange(
 
   static Exchange receiptWait(long id) {
     return waiting("/v1/receipts/" + id + "?" + WAIT);
+  }
+
+  static Exchange receiptsWait(List<Long> ids) {
+    return post("/v1/calls", Bodies.ids(ids)).asLine(ApiProtocol.CALL_RECEIPTS, 0);
   }
 
   static Exchange of(HttpMethod method, String uri) {

@@ -11,6 +11,7 @@ import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.SocketAddress;
 import java.security.cert.X509Certificate;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -53,8 +54,8 @@ final class HttpNodeConnection implements NodeConnection {
   private @Nullable CallStream stream;
   private String streamToken = "";
 
-  /** An older node would end its stream at such a line. */
-  private boolean takesGrantOnce;
+  /** An older node would end its stream at a line that it has not named. */
+  private String moreCalls = "";
 
   private HttpNodeConnection(
       Connector connector, Address address, HttpClientConnection first, Listener listener) {
@@ -98,6 +99,11 @@ final class HttpNodeConnection implements NodeConnection {
   @Override
   public Future<Void> send(Exchange exchange, Runnable begun, Consumer<byte[]> reader) {
     String line = exchange.line();
+    if (ApiProtocol.CALL_RECEIPTS.equals(line) && !moreCalls.contains(line)) {
+      begun.run();
+      return Future.failedFuture(Problem.Kind.INVALID.because("the node takes no such call"));
+    }
+    boolean takesGrantOnce = moreCalls.contains(ApiProtocol.CALL_GRANT_ONCE);
     if (line != null && (takesGrantOnce || !line.startsWith(ApiProtocol.CALL_GRANT_ONCE))) {
       return openStream().send(exchange, begun, reader);
     }
@@ -149,8 +155,7 @@ final class HttpNodeConnection implements NodeConnection {
   }
 
   private HttpClientResponse heard(HttpClientResponse response) {
-    String more = response.getHeader(ApiProtocol.MORE_CALLS);
-    takesGrantOnce = more != null && more.contains(ApiProtocol.CALL_GRANT_ONCE);
+    moreCalls = Objects.requireNonNullElse(response.getHeader(ApiProtocol.MORE_CALLS), "");
     listener.heard();
     listener.leads("true".equals(response.getHeader(ApiProtocol.LEADS)));
     return response;

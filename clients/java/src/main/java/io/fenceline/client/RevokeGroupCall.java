@@ -55,15 +55,16 @@ final class RevokeGroupCall implements Call {
   @Override
   public List<Call> parts(@Nullable Problem refusal) {
     boolean apart = refusal == null ? isAccepted() : refusal.is(INVALID) || refusal.is(TOO_LARGE);
-    return revokes.stream()
-        .filter(revoke -> apart && !revoke.revocation().isSettled())
-        .map(SingleRevoke::alone)
-        .toList();
+    List<SingleRevoke> left =
+        revokes.stream().filter(revoke -> apart && !revoke.revocation().isSettled()).toList();
+    return !left.isEmpty() && left.stream().allMatch(SingleRevoke::isAccepted)
+        ? List.of(new ReceiptsCall(left))
+        : left.stream().map(SingleRevoke::alone).toList();
   }
 
   @Override
   public boolean isAccepted() {
-    return revokes.stream().anyMatch(revoke -> revoke.revocation().acceptance() != null);
+    return revokes.stream().anyMatch(SingleRevoke::isAccepted);
   }
 
   /** Reads one attempt's lines: every revoke's outcome, and then receipts as they complete. */

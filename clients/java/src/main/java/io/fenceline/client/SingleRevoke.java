@@ -21,6 +21,10 @@ record SingleRevoke(Target target, String only, Revocation<Receipt> revocation) 
     return revocation.idempotencyKey();
   }
 
+  boolean isAccepted() {
+    return revocation.acceptance() != null;
+  }
+
   /** What it takes in a body, unless its names need escapes or are not ASCII. */
   int usualBytes() {
     return FRAMING_BYTES

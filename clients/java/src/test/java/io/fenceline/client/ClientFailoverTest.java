@@ -268,6 +268,17 @@ class ClientFailoverTest {
     failOverToN3();
 
     assertThat(n3.requests.stream().map(request -> request.exchange))
+        .containsExactly(Exchange.receiptsWait(List.of(41L, 42L)));
+  }
+
+  @Test
+  void aGroupsWaitThatANodeRefusesGoesOnForEachReceiptAlone() {
+    acceptedRevokesAreNotSentAgainButOnlyWaitedFor();
+
+    n3.last().refuse(Problem.Kind.INVALID.because("the node takes no such call"));
+    time.pass(5);
+
+    assertThat(n3.requests.stream().skip(1).map(request -> request.exchange))
         .containsExactlyInAnyOrder(Exchange.receiptWait(41), Exchange.receiptWait(42));
   }
 
@@ -294,7 +305,7 @@ class ClientFailoverTest {
     time.pass(3_000);
 
     assertThat(n3.requests.stream().map(request -> request.exchange))
-        .containsExactlyInAnyOrder(Exchange.receiptWait(41), Exchange.receiptWait(42));
+        .containsExactlyInAnyOrder(Exchange.receiptWait(41), Exchange.receiptsWait(List.of(42L)));
   }
 
   @Test
@@ -309,7 +320,7 @@ class ClientFailoverTest {
     lane.submit(revoke("new").alone(), Route.HEALTHY);
     failOverToN3();
 
-    assertThat(n3.requests).hasSize(3);
+    assertThat(n3.requests).hasSize(2);
     assertThat(n3.requests.get(0).exchange.headers())
         .containsEntry(ApiProtocol.IDEMPOTENCY_KEY, "new");
   }

@@ -35,6 +35,9 @@ public final class ApiProtocol {
   /** The call that carries a group of single revokes. */
   public static final String CALL_REVOKES = "revokes";
 
+  /** The call that waits for the receipts of a group that has been accepted. */
+  public static final String CALL_RECEIPTS = "receipts";
+
   /** The call that carries a grant with its idempotency key. */
   public static final String CALL_GRANT_ONCE = "grant-once";
 

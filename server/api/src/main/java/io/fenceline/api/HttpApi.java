@@ -131,8 +131,9 @@ final class HttpApi implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
     Access access = new Access(keys.tokens(), service, credentials);
-    Endpoint groups = new RevokeGroupEndpoint(log, replies, access, meters).endpoint();
-    Endpoint calls = new StreamEndpoint(plain, groups, access, meters).endpoint();
+    var groups = new RevokeGroupEndpoint(log, replies, access, meters);
+    Endpoint calls =
+        new StreamEndpoint(plain, groups.endpoint(), groups.waits(), access, meters).endpoint();
     List<Endpoint> endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
     dispatcher = new Dispatcher(endpoints, access, admission, meters);
   }

@@ -144,6 +144,10 @@ paths:
         `epoch`, `known` and `ended`. One that has not come by `done` is pending. A `problem` line refuses
         the whole group.
 
+        `N receipts {"ids":[ID,...]}` waits for the receipts of up to 64 revokes that were accepted earlier,
+        and is answered with the same `receipts` and `done`. A node that takes it names it in
+        `fenceline-more-calls`.
+
         With the header `Prefer: return=minimal`, an outcome may also have `next`. Its items stand for the
         request's next revokes, which are new and took the next ids. Each is `ended`, or -1 if nothing that
         the target covers was ever granted. A run may then also have `asked`, whose items are

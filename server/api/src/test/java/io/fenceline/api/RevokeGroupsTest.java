@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
@@ -259,6 +260,51 @@ class RevokeGroupsTest extends OnThreeNodes {
       assertThat(burst.get(100).complete()).isNotDone();
     }
     assertThat(burst.get(100).await().ended()).isOne();
+  }
+
+  @Test
+  void oneLineWaitsAgainForAGroupsReceiptsAndGetsEachAsItCompletes() throws Exception {
+    Ticket ticket = Ticket.parse(await(client.grant(Grant.of("w1", "app", "labs"))));
+    Receipt early = client.revoke(Targets.patient("w0")).await();
+    Revocation<Receipt> late;
+    String ids;
+    try (Permit _ = Cluster.beginStubbornEffect(guard, ticket)) {
+      late = client.revoke(Targets.patient("w1"));
+      ids = early.id() + "," + await(late.accepted()).first();
+      assertThat(receipts(waitAgain(http, "100ms", ids))).containsExactly(early);
+    }
+
+    assertThat(receipts(waitAgain(http, "10s", ids))).containsExactly(early, late.await());
+  }
+
+  @Test
+  void aWaitForAGroupShowsNoOtherCallersReceiptAndRefusesBadIds() throws Exception {
+    long id = client.revoke(Targets.patient("private")).await().id();
+    Http other = http.as(cluster.files.issueToken("other", Set.of(Role.REVOKE)).text());
+
+    assertThat(waitAgain(other, "10s", "" + id))
+        .startsWith("1 problem ")
+        .contains("another requester")
+        .doesNotContain("private");
+    assertThat(waitAgain(http, "10s", id + ",999999999")).contains("there is no receipt");
+    for (String bad : List.of("", "0", "'1'", "1,".repeat(ApiProtocol.MAX_GROUP) + "1")) {
+      assertThat(waitAgain(http, "10s", bad)).startsWith("1 problem ").contains("400");
+    }
+  }
+
+  private static String waitAgain(Http caller, String wait, String ids) {
+    return caller.post("/v1/calls?wait=" + wait, "1 receipts {'ids':[" + ids + "]}\n").raw().body();
+  }
+
+  private static List<Receipt> receipts(String lines) {
+    return lines
+        .lines()
+        .map(line -> line.split(" ", 3)[2].getBytes(UTF_8))
+        .flatMap(json ->
+            ApiProtocol.decode(json, GroupReplies.Receipts.class)
+                .each(_ -> Targets.patient("none"))
+                .stream())
+        .toList();
   }
 
   @Test

@@ -94,6 +94,18 @@ public final class RequestReader {
     return revokes;
   }
 
+  /** Reads the ids of the receipts that a line of a call stream waits for. */
+  static List<Long> ids(byte[] body) {
+    List<Long> ids =
+        whole(
+            body,
+            reader -> reader.list("ids", _ -> reader.currentId("it must be the id of a receipt")));
+    if (ids.isEmpty() || ids.size() > ApiProtocol.MAX_GROUP) {
+      throw INVALID.because("'ids' takes 1 to " + ApiProtocol.MAX_GROUP + " items");
+    }
+    return ids;
+  }
+
   /** Reads a body that is an object with one list of texts, which may be empty. */
   public static List<String> texts(byte[] body, String list) {
     return whole(body, reader -> reader.list(list, _ -> reader.currentText(list)));
@@ -279,10 +291,15 @@ public final class RequestReader {
   }
 
   private long holdId(String name) throws IOException {
-    if (parser.nextToken() != VALUE_NUMBER_INT
+    parser.nextToken();
+    return currentId("'" + name + "' must be the id of a hold");
+  }
+
+  private long currentId(String rule) throws IOException {
+    if (parser.currentToken() != VALUE_NUMBER_INT
         || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
         || parser.getLongValue() < 1) {
-      throw invalid("'" + name + "' must be the id of a hold");
+      throw invalid(rule);
     }
     return parser.getLongValue();
   }

@@ -1,5 +1,6 @@
 package io.fenceline.api.endpoint;
 
+import static io.fenceline.client.Problem.Kind.INVALID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -44,6 +45,28 @@ public record RevokeGroupEndpoint(
   public Endpoint endpoint() {
     return Endpoint.of(
         "POST /v1/revokes?wait", Set.of(Role.REVOKE), RequestKind.REVOKE, this::revoke);
+  }
+
+  /** For a caller whose group was accepted, and whose call has since ended or moved. */
+  public Endpoint waits() {
+    return Endpoint.of(
+        "GET /v1/receipts/{id}?wait", Set.of(Role.REVOKE), RequestKind.REVOKE, this::waitAgain);
+  }
+
+  private Future<Reply> waitAgain(ApiCall call) {
+    return call.body()
+        .compose(body -> {
+          Wait wait = new Wait(this, call);
+          RequestReader.ids(body).forEach(id -> wait.add(id, true, 0));
+          call.become(RequestKind.WAIT);
+          call.countAs(wait.open.size());
+          if (!call.tryToHold((long) BYTES_PER_REVOKE * wait.open.size())) {
+            throw call.noMemory();
+          }
+          return receipts
+              .allExist(call, wait.open.first(), wait.open.last())
+              .compose(_ -> wait.resume());
+        });
   }
 
   private Future<Reply> revoke(ApiCall call) {
@@ -113,6 +136,9 @@ public record RevokeGroupEndpoint(
 
     private long endNanos;
 
+    /** Whether the caller has named the ids, which may then be anyone's. */
+    private boolean resumed;
+
     Wait(RevokeGroupEndpoint api, ApiCall call) {
       this.api = api;
       this.call = call;
@@ -135,6 +161,12 @@ public record RevokeGroupEndpoint(
       return api.receipts.heldIfRepeated(call, !repeated.isEmpty(), event).compose(_ -> next());
     }
 
+    Future<Reply> resume() {
+      resumed = true;
+      endNanos = System.nanoTime() + MILLISECONDS.toNanos(call.parameters().waitMillis());
+      return next();
+    }
+
     private Future<Reply> next() {
       if (open.isEmpty()) {
         return Future.succeededFuture(Reply.json(new GroupReplies.Receipts(List.of())));
@@ -155,9 +187,20 @@ public record RevokeGroupEndpoint(
           : call.offload(api.receipts.workers(), () -> history.complete(open));
     }
 
+    /** Who may see the names on a hold's receipts is decided for each by itself. */
+    private void checkReader(Receipt receipt) {
+      ReceiptEndpoints.checkReader(call.token(), receipt);
+      if (receipt.hold() != null) {
+        throw INVALID.because("receipt " + receipt.id() + " concerns a hold, so ask for it alone");
+      }
+    }
+
     private Future<Reply> send(List<Receipt> complete, boolean waitOn) {
       long elapsedNanos = call.elapsedNanos();
       for (Receipt receipt : complete) {
+        if (resumed) {
+          checkReader(receipt);
+        }
         open.remove(receipt.id());
         if (!repeated.remove(receipt.id())) {
           api.meters.completed(receipt.id(), elapsedNanos);

@@ -16,7 +16,8 @@ public final class StreamEndpoint {
   private final Access access;
   private final ApiMeters meters;
 
-  public StreamEndpoint(List<Endpoint> others, Endpoint groups, Access access, ApiMeters meters) {
+  public StreamEndpoint(
+      List<Endpoint> others, Endpoint groups, Endpoint waits, Access access, ApiMeters meters) {
     Function<String, Endpoint> at =
         path -> others.stream().filter(each -> each.path().equals(path)).findAny().orElseThrow();
     this.byWord =
@@ -25,6 +26,8 @@ public final class StreamEndpoint {
             at.apply("/v1/revokes"),
             ApiProtocol.CALL_REVOKES,
             groups,
+            ApiProtocol.CALL_RECEIPTS,
+            waits,
             "grant",
             at.apply("/v1/grants"),
             ApiProtocol.CALL_GRANT_ONCE,
@@ -46,7 +49,8 @@ public final class StreamEndpoint {
   Endpoint named(String word) {
     Endpoint endpoint = byWord.get(word);
     if (endpoint == null) {
-      throw new IllegalArgumentException("a call is revoke, revokes, grant, grant-once or lookup");
+      throw new IllegalArgumentException(
+          "a call is revoke, revokes, receipts, grant, grant-once or lookup");
     }
     return endpoint;
   }

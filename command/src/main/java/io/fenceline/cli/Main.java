@@ -18,6 +18,7 @@ import io.fenceline.cli.evidence.BundleCommand;
 import io.fenceline.cli.evidence.CheckpointCommand;
 import io.fenceline.cli.evidence.ReceiptCommands;
 import io.fenceline.cli.evidence.VerifyCommand;
+import io.fenceline.cli.evidence.WatchCommand;
 import io.fenceline.cli.evidence.WitnessCommand;
 import io.fenceline.cli.grants.BackfillCommand;
 import io.fenceline.cli.grants.ConsentCommand;
@@ -78,6 +79,7 @@ public final class Main {
           BundleCommand.class,
           VerifyCommand.class,
           CheckpointCommand.class,
+          WatchCommand.class,
           WitnessCommand.class,
           DeclareCommand.class,
           InitCommand.class,

@@ -461,6 +461,22 @@ public final class FencelineClient implements AutoCloseable {
     return bulk(query(Exchange.get("/v1/summary?first=" + first + "&last=" + last), Summary.class));
   }
 
+  /**
+   * The next page of the stream of changes. It needs the role audit, and fails with {@link
+   * Problem.Kind#GONE} for a cursor from lost history.
+   *
+   * @param app null for all that the token may see
+   * @param after the last page's cursor, {@link Change#NOW}, or null for the beginning
+   * @param wait whether to wait up to 10 s for an event, or for one to become complete
+   */
+  public CompletableFuture<Change.Page> changes(
+      @Nullable String app, @Nullable String after, boolean wait) {
+    record Ask(@Nullable String app, @Nullable String after, int limit) {}
+    byte[] body = ApiProtocol.encode(new Ask(app, after, Change.MAX_PAGE));
+    return bulk(
+        query(Exchange.slowPost("/v1/watch" + (wait ? "?" + WAIT : ""), body), Change.Page.class));
+  }
+
   /** One page of receipts. It reflects every revoke that was accepted before this call. */
   public CompletableFuture<Search.Page> search(Search search) {
     return bulk(query(Exchange.post("/v1/searches", Bodies.of(search)), Search.Page.class));

@@ -42,6 +42,7 @@ public record Problem(
     NOT_DONE(409, "The operation could not be done"),
     HELD(409, "A hold or a bar keeps this from being granted"),
     HOLDS_OFF(409, "The fleet has not been declared upgraded"),
+    GONE(410, "That part of the history has been lost"),
     TOO_LARGE(413, "The request is too large"),
     KEY_REUSED(422, "The idempotency key was used for another request"),
     OVERLOADED(429, "Too many requests are waiting"),

@@ -24,6 +24,7 @@ import io.fenceline.api.endpoint.RevokeGroupEndpoint;
 import io.fenceline.api.endpoint.RollCallEndpoints;
 import io.fenceline.api.endpoint.SearchEndpoints;
 import io.fenceline.api.endpoint.StaticFiles;
+import io.fenceline.api.endpoint.WatchEndpoint;
 import io.fenceline.api.http.Access;
 import io.fenceline.api.http.Admission;
 import io.fenceline.api.http.ApiLimits;
@@ -134,7 +135,9 @@ final class HttpApi implements AutoCloseable {
     var groups = new RevokeGroupEndpoint(log, replies, access, meters);
     Endpoint calls =
         new StreamEndpoint(plain, groups.endpoint(), groups.waits(), access, meters).endpoint();
-    List<Endpoint> endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
+    Endpoint watch =
+        new WatchEndpoint(history, access, pool("watch", 1), pool("watch-old", 1)).endpoint();
+    List<Endpoint> endpoints = Stream.concat(Stream.of(calls, watch), plain.stream()).toList();
     dispatcher = new Dispatcher(endpoints, access, admission, meters);
   }
 

@@ -697,6 +697,48 @@ paths:
                         by: { $ref: "#/components/schemas/Id" }
                         revoked: { type: boolean, description: False for a lift. }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/watch:
+    post:
+      operationId: watch
+      x-confined: true
+      summary: The next page of the stream of revokes, ends, holds and lifts
+      description: |
+        Events come in order of position. Send each reply's `cursor` as the next `after`, to any node.
+        With `wait`, the reply comes once there is an event, once the events that were sent are
+        complete, or once the time is over. A cursor from history that a restore or a recovery has
+        lost gets 410.
+      security: [token: [audit]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                app:
+                  description: Only what touches this app's grants. The default is all that the token may see.
+                  type: string
+                after:
+                  description: A cursor, or `now` for the cursor of the present. The default is the beginning.
+                  type: string
+                limit: { description: The most receipts on the page., type: integer, minimum: 1, maximum: 10000, default: 1000 }
+      responses:
+        "200":
+          description: A page, which may have no events.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, cursor, complete_through, more]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Change" } }
+                  cursor: { type: string }
+                  complete_through: { description: Every receipt up to this id is complete., type: integer, format: int64 }
+                  more: { description: The node has more at once., type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/cases/summary:
     post:
       operationId: summarizeCase
@@ -1400,6 +1442,26 @@ components:
   schemas:
     Id: { type: integer, format: int64, minimum: 1 }
     Ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
+    Change:
+      type: object
+      required: [kind]
+      properties:
+        kind:
+          description: Only `revoke` and `end` say that grants are over for good.
+          type: string
+          enum: [revoke, end, hold, lift, confirm, gap, unattributed]
+        receipt: { $ref: "#/components/schemas/Id" }
+        patient: { description: Absent if it covers a whole app., type: string }
+        app: { description: Absent if it covers all apps., type: string }
+        scope: { type: string }
+        epoch: { description: The new epoch of the one grant that it revoked., type: integer }
+        grants: { description: How many live grants it ended or else covered., type: integer }
+        whole_patient: { description: The request named only the patient and touched this app., type: boolean }
+        closes: { $ref: "#/components/schemas/Id" }
+        bar: { type: boolean }
+        case: { type: string }
+        at: { description: The latest moment at which it can have been accepted., type: string, format: date-time }
+        recovery: { $ref: "#/components/schemas/Recovery" }
     Text:
       description: |
         1 to 128 bytes of UTF-8, with no control character and no white space at either end. Texts that
@@ -2006,6 +2068,7 @@ components:
             - urn:fenceline:problem:not-done
             - urn:fenceline:problem:held
             - urn:fenceline:problem:holds-off
+            - urn:fenceline:problem:gone
             - urn:fenceline:problem:too-large
             - urn:fenceline:problem:key-reused
             - urn:fenceline:problem:overloaded

@@ -263,6 +263,7 @@ class ApiTest extends OnThreeNodes {
     fresh.send("PUT", "/v1/declarations", "{'declared':[{'kind':'lost','count':2}]}");
     fresh.post("/v1/revokes?case=doc&wait=5s", grant);
     fresh.post("/v1/bundles", "{'case':'doc'}");
+    fresh.post("/v1/watch", "{}");
     fresh.post("/v1/cases/summary", "{'case':'doc'}");
     List.of("/v1/status", "/v1/registry").forEach(fresh::get);
     fresh.send("PUT", "/v1/declarations", "{'declared':[]}");

@@ -140,6 +140,7 @@ class ConfinedTokenTest extends OnThreeNodes {
     String range = "?first=" + ownReceipt + "&last=";
     all.put("GET /v1/summary", Probe.of(range + ownReceipt + " ", range + otherReceipt + " "));
     all.put("GET /v1/completion", Probe.of(range + otherReceipt + " "));
+    all.put("POST /v1/watch", Probe.of(" {}", " {'app':'secret-app'}"));
     all.put("GET /v1/consistency", Probe.of("?from=1&to=1 "));
     for (String path : List.of("registry", "checkpoint", "restores")) {
       all.put("GET /v1/" + path, Probe.of(" "));

@@ -1,5 +1,7 @@
 package io.fenceline.history;
 
+import static com.google.common.base.Strings.emptyToNull;
+import static com.google.common.base.Strings.nullToEmpty;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.receipt.HoldStep;
@@ -9,10 +11,17 @@ import io.fenceline.receipt.Target;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Consecutive revokes of one request, which have consecutive leaves. */
-record Chunk(long firstLeaf, List<Revoke> revokes) {
+/**
+ * Consecutive revokes of one request, which have consecutive leaves.
+ *
+ * @param apps for each revoke, those of {@link Changes.Entry}. It is empty if none has any.
+ */
+record Chunk(long firstLeaf, List<Revoke> revokes, List<List<String>> apps) {
   /** Enough to share out the request's own fields, and few enough to read for a single revoke. */
   static final int MAX_REVOKES = 64;
+
+  /** In place of the code of an action, where something follows it. */
+  private static final int NO_ACTION = 0;
 
   static Chunk unpack(long last, Unpacker in, ClusterIdentity founding) {
     long firstLeaf = last + in.number();
@@ -25,8 +34,9 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
     List<Own> own =
         in.list(
             () -> new Own(new Target(in.text(), in.text(), in.text()), in.integer(), in.number()));
-    String caseReference = in.isAtEnd() ? null : in.text();
-    HoldStep.Action action = in.isAtEnd() ? null : HoldStep.Action.ofCode(in.number());
+    String caseReference = in.isAtEnd() ? null : emptyToNull(in.text());
+    long code = in.isAtEnd() ? NO_ACTION : in.number();
+    HoldStep.Action action = code == NO_ACTION ? null : HoldStep.Action.ofCode(code);
     String reason = action == null ? "" : in.text();
     List<Revoke> revokes = new ArrayList<>(own.size());
     for (Own each : own) {
@@ -48,7 +58,8 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
               action == null ? null : new HoldStep(action, in.integer(), in.number(), reason),
               founding.recovery()));
     }
-    return new Chunk(firstLeaf, revokes);
+    return new Chunk(
+        firstLeaf, revokes, in.isAtEnd() ? List.of() : in.list(() -> in.list(in::text)));
   }
 
   byte[] pack() {
@@ -66,14 +77,21 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
                 .number(r.epoch())
                 .number(effect(r)));
     HoldStep hold = shared.hold();
-    if (hold == null) {
+    if (hold == null && apps.isEmpty()) {
       return (shared.caseReference() == null ? out : out.text(shared.caseReference())).finish();
     }
-    out.text(requireNonNull(shared.caseReference(), "every hold has a case"));
-    out.number(hold.action().code()).text(hold.reason());
-    for (Revoke each : revokes) {
-      HoldStep own = requireNonNull(each.hold());
-      out.number(own.covered()).number(own.closes());
+    if (hold == null) {
+      out.text(nullToEmpty(shared.caseReference())).number(NO_ACTION);
+    } else {
+      out.text(requireNonNull(shared.caseReference(), "every hold has a case"));
+      out.number(hold.action().code()).text(hold.reason());
+      for (Revoke each : revokes) {
+        HoldStep own = requireNonNull(each.hold());
+        out.number(own.covered()).number(own.closes());
+      }
+    }
+    if (!apps.isEmpty()) {
+      out.list(apps, own -> out.list(own, out::text));
     }
     return out.finish();
   }
@@ -93,6 +111,10 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
 
   Revoke revoke(long position) {
     return revokes.get((int) (position - first()));
+  }
+
+  List<String> appsOf(long position) {
+    return apps.isEmpty() ? List.of() : apps.get((int) (position - first()));
   }
 
   long leaf(long position) {

@@ -207,7 +207,8 @@ final class EventRecorder {
     if (revokes.isEmpty()) {
       return;
     }
-    for (EncodedChunk encoded : EncodedChunk.chunks(revokes, tree.size(), era().founding())) {
+    for (EncodedChunk encoded :
+        EncodedChunk.chunks(revokes, request.getItemsList(), tree.size(), era().founding())) {
       Chunk chunk = encoded.chunk;
       encoded.leaves.forEach(leaf -> addLeaf(leaf, sink));
       sink.put(key(Key.Kind.REVOKES, chunk.last()), encoded.packed);

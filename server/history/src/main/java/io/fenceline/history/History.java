@@ -293,6 +293,16 @@ public final class History implements AutoCloseable {
     return read(view -> new ReceiptBuilder(view).pending(position, progress));
   }
 
+  /** How far it reaches, from memory. */
+  public Changes.Reach reach() {
+    return Changes.Reach.of(writer.head());
+  }
+
+  /** The positions after one and up to another, or as many of them as can be read. */
+  public Changes changes(long after, long through) {
+    return read(view -> Changes.read(view, after, through));
+  }
+
   public Page search(Query query) {
     return search(query, Long.MAX_VALUE);
   }

@@ -85,6 +85,31 @@ class ArchiveTest extends Nodes {
   }
 
   @Test
+  void theChangesAreReadFromTheArchiveAndAcrossARestoresJump() throws Exception {
+    archiveBoth();
+    History fresh = restoredFrom(first);
+    assertThatThrownBy(() -> fresh.changes(0, 50))
+        .hasMessageContaining("no archive directory is set");
+    fresh.archiveTo(archives);
+
+    List<Changes.Entry> read = new ArrayList<>();
+    for (long done = 0; done < script.position; ) {
+      Changes next = fresh.changes(done, done + 37);
+      read.addAll(next.entries());
+      done = next.through();
+    }
+
+    assertThat(read.stream().map(entry -> entry.revoke().id()))
+        .containsExactlyElementsOf(script.facts.keySet());
+    assertThat(read)
+        .as("events of an earlier release name no apps")
+        .allMatch(Changes.Entry::lacksApps);
+    assertThat(fresh.reach().lives())
+        .extracting(Changes.Life::cluster)
+        .containsExactly("0000000000000abc", "0000000000000def");
+  }
+
+  @Test
   void aGrantsEndingsAreFoundInTheArchiveWhichIsReadOnlyIfNeeded() throws Exception {
     archiveBoth();
     History fresh = restoredFrom(first);

@@ -94,6 +94,12 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
         });
   }
 
+  /** For a call whose node has caught up with all that was committed before this moment. */
+  public void confirmedAt(ApiCall call, long bootNanos) {
+    refuseIfEnded(call.token());
+    call.wasConfirmed(bootNanos);
+  }
+
   private void refuseIfEnded(Token token) {
     // Only the majority's time counts, so one wrong clock ends no token.
     if (service.agreedTime().filter(token.ends()::isBefore).isPresent()) {

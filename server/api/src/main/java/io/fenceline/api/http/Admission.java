@@ -29,9 +29,13 @@ public final class Admission {
   /** Apart from the rest, so that a flood of batches leaves room for single revokes. */
   final Shares batches;
 
+  /** So is this, so that slow readers of the stream leave room for revokes. */
+  final Shares readers;
+
   public Admission(ApiLimits limits) {
     calls = new Shares(limits.callBytes());
     batches = new Shares(limits.batchBytes());
+    readers = new Shares(limits.callBytes() / 4);
     for (RequestKind kind : RequestKind.values()) {
       open.put(kind, Shares.givingOne(kind.maxOpen));
     }

@@ -38,6 +38,7 @@ public final class ApiCall {
   private Shares.Account ownPermits;
   private int permits = 1;
   private boolean confirmed;
+  private long confirmedNanos = arrivedNanos;
   private long heldBytes;
   private long heldBodyBytes;
 
@@ -57,7 +58,7 @@ public final class ApiCall {
     this.kind = kind;
     caller = token == null ? "" : token.id();
     ownPermits = admission.of(caller, kind);
-    account = admission.calls.of(caller);
+    account = (kind == RequestKind.WATCH ? admission.readers : admission.calls).of(caller);
     bodyAccount = kind.isBatch() ? admission.batches.of(caller) : account;
     admission.enter(ownPermits, kind, permits);
     if (token != null && !tryToHold(transport.overheadBytes())) {
@@ -101,9 +102,15 @@ public final class ApiCall {
     confirmed = true;
   }
 
+  /** The same as of a later moment on the boot clock. */
+  void wasConfirmed(long nanos) {
+    confirmed = true;
+    confirmedNanos = nanos;
+  }
+
   /** Whether the majority has shown the token to be good at a moment no longer ago than this. */
   boolean isConfirmedWithin(long nanos) {
-    return confirmed && Clock.system().bootNanos() - arrivedNanos < nanos;
+    return confirmed && Clock.system().bootNanos() - confirmedNanos < nanos;
   }
 
   boolean hasToken() {

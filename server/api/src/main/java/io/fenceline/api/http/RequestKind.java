@@ -21,6 +21,8 @@ public enum RequestKind {
   /** Bulk revokes and Consents' withdrawals need these before they can revoke. */
   RECORDS(16, RequestKind.LARGE, 50, false),
   QUERY(64, RequestKind.SMALL, 200, true),
+  /** A reader of the stream of changes, which mostly waits. */
+  WATCH(4_096, RequestKind.SMALL, 200, false),
   /** Each takes seconds, and much memory. */
   BUNDLE(1, RequestKind.SMALL, 1_000, true),
   /** Status and metrics matter most when the node is busy. */

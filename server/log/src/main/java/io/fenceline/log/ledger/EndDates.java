@@ -36,7 +36,7 @@ import java.util.stream.LongStream;
  */
 public final class EndDates {
   /** Who revokes a grant at its end. No token can have this name. */
-  static final String REQUESTER = "(end date)";
+  public static final String REQUESTER = "(end date)";
 
   /** The most ends that one entry takes. It is part of the format of entries. */
   private static final int BATCH = 5_000;

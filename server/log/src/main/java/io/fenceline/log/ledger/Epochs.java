@@ -2,11 +2,16 @@ package io.fenceline.log.ledger;
 
 import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
+import io.fenceline.base.Texts;
 import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +24,8 @@ record Epochs(
     HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes early, TicketMaker stamps) {
   /** In place of the number of a grant that has ended and given its number up. */
   static final int NO_NUMBER = -1;
+
+  private static final int FIRST_VERSION_OF_NOTED_APPS = 8;
 
   static boolean hasNumber(GrantRow grant) {
     return grant.getNumber() != NO_NUMBER;
@@ -112,5 +119,19 @@ record Epochs(
     return isLive(grant)
         && CarriedCells.isCarried(cells().get(grant.getNumber()), present)
         && CarriedCells.isCarried(apps().revokes(grant.getApp()), present);
+  }
+
+  /** If the target names only a patient, notes the apps of those of her grants that qualify. */
+  void noteApps(Patient patient, Predicate<GrantRow> qualifies, RevokedItem.Builder item) {
+    Target target = item.getTarget();
+    if (target.getApp().isEmpty() && RowsVersion.entries(head) >= FIRST_VERSION_OF_NOTED_APPS) {
+      Set<String> names = new TreeSet<>();
+      for (int place : find(patient, target)) {
+        if (qualifies.test(patient.get(place))) {
+          names.add(Texts.canonical(apps.get(patient.get(place).getApp()).name));
+        }
+      }
+      item.clearApps().addAllApps(names);
+    }
   }
 }

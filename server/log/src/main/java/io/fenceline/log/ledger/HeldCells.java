@@ -79,6 +79,7 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
       epochs.apps().named(target.getApp()).forEach(app -> update(app, target.getApp(), item));
     } else {
       epochs.find(patient, target).forEach(place -> update(patient.get(place), patient, item));
+      epochs.noteApps(patient, epochs::isLive, item);
     }
     return item;
   }

@@ -10,6 +10,7 @@ import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClosedHold;
+import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.Hold;
 import io.fenceline.protocol.pb.HoldQuery;
 import io.fenceline.protocol.pb.HoldRequest;
@@ -292,6 +293,8 @@ record HoldRequests(
         request.getRevoke()
             ? revokes.revokes().revoke(target, patient)
             : cells.update(target, patient);
+    // An app that was told of the hold must hear of its end, even if its grant has ended since.
+    cells.epochs().noteApps(patient, GrantRow::hasGrantedIn, item);
     event.addItems(item.setCloses(hold.getId()));
     revokes.recent().endRevoke(event.getAccepted().getLatestMicros());
     if (!request.getRevoke()) {

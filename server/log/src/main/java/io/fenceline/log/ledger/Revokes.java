@@ -220,6 +220,7 @@ record Revokes(
   }
 
   private void revokeOfPatient(Patient patient, Target target, RevokedItem.Builder item) {
+    epochs.noteApps(patient, epochs::isLive, item);
     List<Integer> places = epochs.find(patient, target);
     for (int place : places) {
       GrantRow grant = patient.get(place);

@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -41,11 +42,18 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   /** Roughly what a queued frame costs besides its bytes. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
+  /** A larger frame takes longer to encrypt than the connection's thread takes to wake. */
+  private static final int BORROWING_BYTES = 16 << 10;
+
   private final Predicate<String> withdrawn;
   private final AdaptiveTimeout timeout;
   private final ReadIdleTimer readIdle = new ReadIdleTimer();
   private final AtomicLong queuedBytes = new AtomicLong();
   private @Nullable Channel channel;
+
+  /** Where a frame enters the pipeline to be sent at once, and not with others. */
+  private @Nullable ChannelHandlerContext direct;
+
   private @Nullable Identity peer;
   private @Nullable Future<?> ticker;
   private boolean tooSlowToOpen;
@@ -76,7 +84,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     return false;
   }
 
-  /** Queues a frame, in order, from any thread. Returns false if it was dropped. */
+  /** Sends or queues a frame, in order, from any thread. Returns false if it was dropped. */
   final boolean write(long call, Kind kind, ByteString body) {
     long cost = body.size() + (long) FRAME_OVERHEAD_BYTES;
     if (cost > MAX_FRAME_BYTES || queuedBytes.get() + cost > MAX_QUEUED_BYTES) {
@@ -84,18 +92,24 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     }
     queuedBytes.addAndGet(cost);
     Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
-    // Always by way of the queue, or a write on the connection's own thread could overtake others.
-    return execute(() -> {
-      unusedMillis = kind == Kind.KIND_KEEPALIVE ? unusedMillis : 0;
-      Frame small = FrameCompression.deflate(frame, isOnSlowPath());
-      if (sendInPieces(small)) {
-        queuedBytes.addAndGet(-cost);
-      } else {
-        channel()
-            .writeAndFlush(Unpooled.wrappedBuffer(Framing.frame(small)))
-            .addListener(written -> queuedBytes.addAndGet(-cost));
-      }
-    });
+    if (cost <= BORROWING_BYTES
+        && !isOnSlowPath()
+        && ((LendingLoop) channel().eventLoop()).tryBorrow(() -> send(frame, cost, Objects.requireNonNull(direct)))) {
+      return true;
+    }
+    // On the connection's own thread too, or this write could overtake those that are queued.
+    return execute(() -> send(frame, cost, channel()));
+  }
+
+  private void send(Frame frame, long cost, ChannelOutboundInvoker way) {
+    unusedMillis = frame.getKind() == Kind.KIND_KEEPALIVE ? unusedMillis : 0;
+    Frame small = FrameCompression.deflate(frame, isOnSlowPath());
+    if (sendInPieces(small)) {
+      queuedBytes.addAndGet(-cost);
+    } else {
+      way.writeAndFlush(Unpooled.wrappedBuffer(Framing.frame(small)))
+          .addListener(written -> queuedBytes.addAndGet(-cost));
+    }
   }
 
   /** Takes a frame for this connection that came by another. Any thread may call. */
@@ -147,7 +161,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     channel = context.channel();
     context.pipeline().addFirst(readIdle);
     // Frames that are queued together share a TLS record and a packet.
-    context.pipeline().addBefore(context.name(), null, new FlushConsolidationHandler(256, true));
+    FlushConsolidationHandler together = new FlushConsolidationHandler(256, true);
+    direct = context.pipeline().addBefore(context.name(), null, together).context(together);
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class PeerLink {
   private void dial(int handshakeMillis) {
     ClientConnection connection = connections.apply(handshakeMillis);
     latest = connection;
-    Framing.client(thread)
+    LendingLoop.client(thread)
         .option(
             ChannelOption.CONNECT_TIMEOUT_MILLIS,
             PeerTimings.CONNECT_TIMEOUT + timeout.extraMillis())

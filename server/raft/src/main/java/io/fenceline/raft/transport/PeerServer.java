@@ -62,9 +62,9 @@ public final class PeerServer implements AutoCloseable {
       throws IOException {
     this.sightings = sightings;
     var address = Addresses.resolve(options.bindAddress());
-    threads = Framing.threads("raft-from", THREADS);
+    threads = LendingLoop.group("raft-from", THREADS);
     ChannelFuture bound =
-        Framing.server(threads)
+        LendingLoop.server(threads)
             .childHandler(
                 Framing.pipeline(
                     Tls.server(options.credential()),

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fenceline.base.Addresses;
-import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Tls;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.group.Member;
@@ -128,7 +127,7 @@ public final class Peers implements AutoCloseable {
 
     Peer(Member member) {
       this.member = member;
-      threads = Framing.threads("raft-to-" + member.name(), Lane.values().length);
+      threads = LendingLoop.group("raft-to-" + member.name(), Lane.values().length);
       spares =
           new SpareLinks(
               "raft-spare-to-" + member.name(), thread -> link(thread, options.withdrawn()));

@@ -3,12 +3,15 @@ package io.fenceline.raft;
 import static com.google.common.base.Verify.verify;
 
 import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
+import io.fenceline.raft.jraft.Appender;
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.service.Lap;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -17,13 +20,22 @@ final class Proposals {
   /** Roughly what an entry costs in memory besides its bytes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private final Node node;
+  /**
+   * With more than this open, entries are queued for the library's thread. Large ones take long to
+   * copy. And a few hundred cannot fill the library's queue of commits, which would hold a lock
+   * until the proposer had applied them.
+   */
+  private static final int DIRECT_BYTES = 64 << 10;
+
+  private static final ScopedValue<List<Open>> TOGETHER = ScopedValue.newInstance();
+
+  private final NodeImpl node;
   private final Replica replica;
   private final AtomicLong openBytes = new AtomicLong();
   private final AtomicLong committedCount = new AtomicLong();
   private final Lap sample = new Lap();
 
-  Proposals(Node node, Replica replica) {
+  Proposals(NodeImpl node, Replica replica) {
     this.node = node;
     this.replica = replica;
   }
@@ -41,8 +53,26 @@ final class Proposals {
     // The library would read a term of -1 as "any".
     if (openBytes.addAndGet(open.bytes) > JRaftNode.MAX_UNAPPLIED_BYTES || term <= 0) {
       open.abandon();
+    } else if (TOGETHER.isBound()) {
+      TOGETHER.get().add(open);
     } else {
-      open.submit();
+      submit(List.of(open));
+    }
+  }
+
+  /** See {@link ReplicatedLog#together}. */
+  void together(Runnable proposing) {
+    List<Open> batch = new ArrayList<>();
+    ScopedValue.where(TOGETHER, batch).run(proposing);
+    if (!batch.isEmpty()) {
+      submit(batch);
+    }
+  }
+
+  private void submit(List<Open> batch) {
+    if (openBytes.get() > DIRECT_BYTES
+        || !Appender.tryAppend(node, batch.stream().map(Open::task).toList())) {
+      batch.forEach(Open::queue);
     }
   }
 
@@ -80,9 +110,13 @@ final class Proposals {
       this.bytes = entry.length + ENTRY_OVERHEAD_BYTES;
     }
 
-    private void submit() {
+    private Task task() {
+      return new Task(ByteBuffer.wrap(entry), this, term);
+    }
+
+    private void queue() {
       try {
-        node.apply(new Task(ByteBuffer.wrap(entry), this, term));
+        node.apply(task());
       } catch (RuntimeException e) {
         // The library is shutting down, or has: what it throws depends on how far it has got.
         abandon();

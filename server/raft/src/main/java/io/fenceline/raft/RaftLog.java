@@ -294,6 +294,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void together(Runnable proposing) {
+    proposals.together(proposing);
+  }
+
+  @Override
   public CompletableFuture<Void> readIndex() {
     return service.timeRead(jraft.readIndex());
   }

@@ -16,6 +16,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void propose(long term, byte[] entry, Object proposal);
 
+  /** Runs the task. The small entries that it proposes share an append, and so a sync. */
+  default void together(Runnable proposing) {
+    proposing.run();
+  }
+
   /**
    * Raft's ReadIndex, which writes nothing. Completes once a majority has confirmed, after this
    * call, that this node leads, and the {@link Replica} has been given every entry that was

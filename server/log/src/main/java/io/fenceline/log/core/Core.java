@@ -272,7 +272,8 @@ public final class Core {
       if (!ledger.time().isKnown()) {
         time.lead(leader::propose, nowNanos);
       }
-      leader.step(nowNanos);
+      Leader leading = leader;
+      log.together(() -> leading.step(nowNanos));
       traces.look(nowNanos);
     }
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {

@@ -18,6 +18,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class LibraryPool extends ThreadPoolExecutor {
   private static final String APPENDING_THREAD = "JRaft-NodeImpl-Disruptor-";
 
+  /** Bound while another thread does that thread's work. */
+  static final ScopedValue<Boolean> APPENDING = ScopedValue.newInstance();
+
   /** A replicator that asks to be called again must first have returned. */
   private static final ScopedValue<Boolean> SENDING = ScopedValue.newInstance();
 
@@ -34,7 +37,7 @@ final class LibraryPool extends ThreadPoolExecutor {
   @Override
   public Future<?> submit(Runnable task) {
     if (task.getClass().getNestHost() != LogManagerImpl.class
-        || !Thread.currentThread().getName().startsWith(APPENDING_THREAD)
+        || !(APPENDING.isBound() || Thread.currentThread().getName().startsWith(APPENDING_THREAD))
         || SENDING.isBound()) {
       return super.submit(task);
     }

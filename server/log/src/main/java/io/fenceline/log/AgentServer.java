@@ -32,20 +32,22 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,7 +55,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Listens for agents and feeders, and admits and renews them as {@link HostAdmission} says. */
+/**
+ * Listens for agents and feeders, and admits and renews them as {@link HostAdmission} says. Its own
+ * threads only make handshakes. From then on a link is read and written on the core's loop.
+ */
 final class AgentServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
   private static final int MAX_MESSAGE_BYTES = 2 << 20;
@@ -65,27 +70,29 @@ final class AgentServer implements AutoCloseable {
 
   private static final long WELCOME_MILLIS = 50;
 
-  /** A link is not read while this many of its messages wait for the core. */
-  private static final int MAX_WAITING = 16;
-
   /** Each link has its own timer: judging thousands at once would hold up their feeds. */
   private static final long REVIEW_MILLIS = 500;
+
+  /** Those timers fall on multiples of this, so that several share a wake-up. */
+  private static final long REVIEW_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Where the links' traffic goes. No method blocks. */
   interface Listener {
-    /** On a network thread, whether or not the core is running. */
+    /** The core's. */
+    EventLoop loop();
+
+    /** On that loop, whether or not the core is running. */
     void greeted(String host, Hello hello);
 
-    /** Has the core's thread run the task. */
+    /** On that loop, and so it runs the task at once. */
     void onCore(Consumer<Core> task);
   }
 
-  private final EventLoopGroup threads =
-      AgentLink.threads(
-          "log-agents", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
-  private final Map<EventExecutor, ReportBatch> batches = new HashMap<>();
+  private final int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private final EventLoopGroup threads = AgentLink.threads("log-agents", threadCount);
+  private final ChannelGroup links = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final AtomicInteger connections = new AtomicInteger();
   private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
   private final HostAdmission admission;
@@ -102,7 +109,6 @@ final class AgentServer implements AutoCloseable {
       throws IOException {
     this.admission = admission;
     this.listener = listener;
-    threads.forEach(loop -> batches.put(loop, new ReportBatch(loop, listener::onCore)));
     Gauge.builder("fenceline.agent.connections", connections::get).register(meters);
     for (FromAgent.KindCase kind : FromAgent.KindCase.values()) {
       String name = kind.name().toLowerCase(Locale.ROOT);
@@ -136,7 +142,7 @@ final class AgentServer implements AutoCloseable {
   private void answerKnocks(Knocks knocks, BooleanSupplier canServe) {
     Runnable welcome =
         () -> {
-          int room = canServe.getAsBoolean() ? WELCOMES_PER_THREAD * batches.size() : 0;
+          int room = canServe.getAsBoolean() ? WELCOMES_PER_THREAD * threadCount : 0;
           while (room > 0 && knocks.welcomeNext()) {
             room--;
           }
@@ -148,6 +154,7 @@ final class AgentServer implements AutoCloseable {
 
   @Override
   public void close() {
+    links.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
@@ -166,7 +173,6 @@ final class AgentServer implements AutoCloseable {
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FromAgent> {
-    private final AtomicInteger waiting = new AtomicInteger();
     private @Nullable HostLink link;
 
     /** It had expired when it connected, so the core never hears of it. */
@@ -179,6 +185,18 @@ final class AgentServer implements AutoCloseable {
     private boolean answeredBefore;
     private long askedNanos = System.nanoTime() - ASK_AGAIN_NANOS;
     private Set<String> toldWithdrawn = Set.of();
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      context.pipeline().addBefore(context.name(), null, new LoopMover(listener.loop()));
+      // A link that never stops talking gets one read in each turn, as the others do.
+      context
+          .channel()
+          .config()
+          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+          .maxMessagesPerRead(1);
+      links.add(context.channel());
+    }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -201,11 +219,13 @@ final class AgentServer implements AutoCloseable {
           Verdict verdict = admission.judge(admitted.terms);
           onlyRenews = verdict != Verdict.SERVE && verdict != Verdict.RENEW;
           follow(admitted, verdict);
+          long periodNanos = TimeUnit.MILLISECONDS.toNanos(REVIEW_MILLIS);
+          long firstNanos = periodNanos - Math.floorMod(System.nanoTime(), REVIEW_GRID_NANOS);
           Future<?> reviews =
               context
                   .executor()
                   .scheduleWithFixedDelay(
-                      () -> review(admitted), REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+                      () -> review(admitted), firstNanos, periodNanos, TimeUnit.NANOSECONDS);
           var _ = context.channel().closeFuture().addListener(_ -> reviews.cancel(false));
         } else {
           admitted.refuse("an agent needs a host's credential");
@@ -230,26 +250,16 @@ final class AgentServer implements AutoCloseable {
       if (message.hasNewKey()) {
         renew(from, message.getNewKey());
       } else if (!onlyRenews) {
-        passOn(context, from, message);
+        passOn(from, message);
       }
     }
 
-    private void passOn(ChannelHandlerContext context, HostLink from, FromAgent message) {
+    private void passOn(HostLink from, FromAgent message) {
       count(message);
       if (message.hasHello()) {
         listener.greeted(from.host(), message.getHello());
       }
-      if (waiting.incrementAndGet() == MAX_WAITING) {
-        throttle(context);
-      }
-      from.batch.add(
-          core -> {
-            core.received(from, message);
-            if (waiting.getAndDecrement() == MAX_WAITING) {
-              context.executor().execute(() -> throttle(context));
-            }
-          },
-          message.hasReport() && from.settle());
+      listener.onCore(core -> core.received(from, message));
     }
 
     @Override
@@ -257,8 +267,7 @@ final class AgentServer implements AutoCloseable {
       connections.decrementAndGet();
       HostLink closed = link;
       if (closed != null) {
-        var _ = closed.settle();
-        closed.batch.add(core -> core.closed(closed), false);
+        listener.onCore(core -> core.closed(closed));
       }
     }
 
@@ -266,10 +275,6 @@ final class AgentServer implements AutoCloseable {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       LOG.debug("closing the link from {}", context.channel().remoteAddress(), cause);
       var _ = context.close();
-    }
-
-    private void throttle(ChannelHandlerContext context) {
-      context.channel().config().setAutoRead(waiting.get() < MAX_WAITING);
     }
 
     /** Judges the certificate again, and passes on which log nodes have been withdrawn. */
@@ -327,30 +332,10 @@ final class AgentServer implements AutoCloseable {
   private final class HostLink implements AgentConnection {
     final Channel channel;
     final CertificateTerms terms;
-    final ReportBatch batch;
-    private final AtomicBoolean owesAnswer = new AtomicBoolean();
 
     HostLink(Channel channel, CertificateTerms terms) {
       this.channel = channel;
       this.terms = terms;
-      batch = requireNonNull(batches.get(channel.eventLoop()));
-    }
-
-    @Override
-    public void expectAnswer() {
-      if (!owesAnswer.getAndSet(true)) {
-        batch.owe(1);
-      }
-      if (!channel.isActive()) {
-        var _ = settle();
-      }
-    }
-
-    /** Returns whether it owed an answer. */
-    boolean settle() {
-      boolean owed = owesAnswer.getAndSet(false);
-      batch.owe(owed ? -1 : 0);
-      return owed;
     }
 
     Identity identity() {

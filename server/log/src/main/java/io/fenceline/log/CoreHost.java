@@ -18,6 +18,7 @@ import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.raft.startup.Witness;
+import io.netty.channel.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
@@ -131,9 +133,9 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     setting.complete(ready);
   }
 
-  /** Has the core's thread do something for a user. False if too much is waiting. */
-  boolean offer(Consumer<Core> task) {
-    return thread.offerCall(() -> task.accept(core()));
+  /** Has the core's thread serve a user's call of so many bytes. False if too much is waiting. */
+  boolean offer(Consumer<Core> task, int bytes) {
+    return thread.offerCall(() -> task.accept(core()), bytes);
   }
 
   <T> CompletableFuture<T> ask(Function<Core, T> question) {
@@ -165,30 +167,31 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
       if (i + 1 < parts.size()) {
         appended.addCommitted(parts.get(i + 1));
       }
-      applyPart(parts.get(i));
+      applyPart(parts.get(i), parts.size() == 1 ? thread::executeHereIfIdle : thread);
     }
   }
 
-  private void applyPart(List<Entry> entries) {
+  /** With nothing more to prepare meanwhile, this thread may as well apply the last ones itself. */
+  private void applyPart(List<Entry> entries, Executor forLast) {
     List<Committed> ready = new ArrayList<>();
     for (Entry entry : entries) {
       boolean large = entry.data().remaining() > LARGE_ENTRY_BYTES;
       ready.add(appended.prepare(entry));
       if (large) {
-        handOver(ready);
+        handOver(ready, thread);
         ready = new ArrayList<>();
       }
     }
     if (!ready.isEmpty()) {
-      handOver(ready);
+      handOver(ready, forLast);
     }
   }
 
-  private void handOver(List<Committed> decoded) {
+  private void handOver(List<Committed> decoded, Executor loop) {
     thread.await(applying);
     CompletableFuture<?> applied = new CompletableFuture<>();
     applying = applied;
-    thread.execute(() -> {
+    loop.execute(() -> {
       for (Committed entry : decoded) {
         core().apply(entry);
         thread.stepIfDue();
@@ -340,9 +343,9 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
       } else if (!message.getRecordsWanted().isEmpty() || !message.getRecordsSupplied().isEmpty()) {
         onRecords.accept(node, message);
       } else if (setting.isDone() && message.hasCall()) {
-        offer(running -> running.received(node, message));
+        offer(running -> running.received(node, message), bytes.length);
       } else if (setting.isDone()) {
-        thread.offer(() -> core().received(node, message));
+        thread.offer(() -> core().received(node, message), bytes.length);
       }
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("dropped a message from {}: {}", node, e.getMessage());
@@ -363,8 +366,13 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
+  public EventLoop loop() {
+    return thread.loop();
+  }
+
+  @Override
   public void onCore(Consumer<Core> task) {
-    thread.execute(() -> task.accept(core()));
+    thread.runFromSocket(() -> task.accept(core()));
   }
 
   @Override

@@ -1,27 +1,41 @@
 package io.fenceline.log;
 
-import java.util.concurrent.BlockingQueue;
+import io.fenceline.raft.transport.LendingLoop;
+import io.netty.channel.EventLoop;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The one thread that owns a node's core. An exception from any task stops it for good.
+ * The one loop that owns a node's core, and the sockets of its agents and feeders. A turn reads the
+ * sockets that are ready, runs the tasks that wait, and ends with a step. An exception from any of
+ * them stops it for good.
  *
  * <p>Callers' tasks wait in a queue of their own, which takes a place among the other tasks for a
  * short turn at a time. So however many callers wait, an entry or a renewal waits behind one turn
  * of theirs.
+ *
+ * <p>Invariant: one thread at a time runs the core. That is the loop's own, or one that has
+ * borrowed the loop in {@link #executeHereIfIdle}.
  */
 final class CoreThread implements Executor, AutoCloseable {
-  private static final int OFFER_LIMIT = 100_000;
+  /** For what outsiders have waiting in each of the two queues. */
+  static final long OFFERED_BYTES = 256 << 20;
+
+  /** What a waiting task holds besides its message, so that a queue takes 100,000 small ones. */
+  private static final long TASK_BYTES = 2_500;
+
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Whatever cannot wait for so long must say when it is due. */
@@ -29,12 +43,18 @@ final class CoreThread implements Executor, AutoCloseable {
 
   private static final long CALLS_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-  private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>(OFFER_LIMIT);
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> calls = new LinkedBlockingQueue<>();
+  private final AtomicLong taskBytes = new AtomicLong();
+  private final AtomicLong callBytes = new AtomicLong();
   private final AtomicBoolean callsHaveTurn = new AtomicBoolean();
+
+  /** Whether a turn is sure to begin, so that a further task need not ask for one. */
+  private final AtomicBoolean woken = new AtomicBoolean(true);
+
   private final LongSupplier step;
   private final Consumer<Throwable> onFatal;
-  private final Thread thread = Thread.ofPlatform().name("log-core").daemon().unstarted(this::run);
+  private final LendingLoop loop = LendingLoop.single("log-core", this::endTurn);
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final StallWatch watch = new StallWatch();
   private volatile boolean running = true;
@@ -45,11 +65,16 @@ final class CoreThread implements Executor, AutoCloseable {
   CoreThread(LongSupplier step, Consumer<Throwable> onFatal) {
     this.step = step;
     this.onFatal = onFatal;
+    var _ = loop.terminationFuture().addListener(_ -> stopped.complete(null));
   }
 
   void start() {
-    thread.start();
-    watch.watch(thread);
+    loop.wake();
+  }
+
+  /** Where the sockets belong whose handlers call {@link #runFromSocket}. */
+  EventLoop loop() {
+    return loop;
   }
 
   /** Any thread may call. */
@@ -62,19 +87,57 @@ final class CoreThread implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     if (running) {
       tasks.add(task);
+      if (!loop.inEventLoop() && woken.compareAndSet(false, true)) {
+        loop.wake();
+      }
     }
   }
 
-  /** For tasks that outsiders cause. False if there is no room. */
-  boolean offer(Runnable task) {
-    return running && tasks.size() < OFFER_LIMIT && tasks.add(task);
+  /**
+   * As {@link #execute}, but if the loop sleeps, this thread takes the turn and saves its wake-up.
+   * Only for a thread that nothing else waits for, since a turn can be long.
+   */
+  void executeHereIfIdle(Runnable task) {
+    if (!running || !loop.tryBorrow(() -> tasks.add(task))) {
+      execute(task);
+    }
+  }
+
+  /** For a handler of one of the loop's sockets. The step comes after all that are ready. */
+  void runFromSocket(Runnable task) {
+    if (running) {
+      watch.watch(Thread.currentThread());
+      try {
+        task.run();
+      } catch (Throwable e) {
+        fail(e);
+      }
+    }
+  }
+
+  /** For a task that a message of so many bytes causes. False if there is no room. */
+  boolean offer(Runnable task, int bytes) {
+    return admit(taskBytes, task, bytes, this);
   }
 
   /** As {@link #offer}, for a caller's request, which other tasks may overtake. */
-  boolean offerCall(Runnable call) {
-    boolean taken = running && calls.offer(call);
+  boolean offerCall(Runnable call, int bytes) {
+    boolean taken = admit(callBytes, call, bytes, calls::add);
     queueCallsTurn();
     return taken;
+  }
+
+  private boolean admit(AtomicLong held, Runnable task, int bytes, Executor queue) {
+    long cost = TASK_BYTES + bytes;
+    if (held.addAndGet(cost) > OFFERED_BYTES || !running) {
+      held.addAndGet(-cost);
+      return false;
+    }
+    queue.execute(() -> {
+      held.addAndGet(-cost);
+      task.run();
+    });
+    return true;
   }
 
   private void queueCallsTurn() {
@@ -84,15 +147,19 @@ final class CoreThread implements Executor, AutoCloseable {
   }
 
   private void runCalls() {
-    long startNanos = System.nanoTime();
-    for (int left = calls.size();
-        left > 0 && System.nanoTime() - startNanos < CALLS_TURN_NANOS;
-        left--) {
-      calls.remove().run();
-      stepIfDue();
-    }
+    runFor(calls, calls.size(), CALLS_TURN_NANOS);
     callsHaveTurn.set(false);
     queueCallsTurn();
+  }
+
+  private void runFor(Queue<Runnable> queue, int most, long nanos) {
+    long startNanos = System.nanoTime();
+    for (int left = most;
+        left > 0 && running && !queue.isEmpty() && System.nanoTime() - startNanos < nanos;
+        left--) {
+      queue.remove().run();
+      stepIfDue();
+    }
   }
 
   /** Runs a task whose failure is the caller's to handle. */
@@ -108,14 +175,14 @@ final class CoreThread implements Executor, AutoCloseable {
     return result;
   }
 
-  /** Waits for a submitted task, but not for a thread that has stopped. */
+  /** Waits for a submitted task, but not for a loop that has stopped. */
   void await(CompletableFuture<?> result) {
     while (!stopped.isDone()) {
       try {
         result.get(100, TimeUnit.MILLISECONDS);
         return;
       } catch (TimeoutException _) {
-        // Look again at whether the thread is alive.
+        // Look again at whether the loop is alive.
       } catch (ExecutionException | InterruptedException e) {
         throw new CompletionException(e instanceof ExecutionException ? e.getCause() : e);
       }
@@ -123,38 +190,47 @@ final class CoreThread implements Executor, AutoCloseable {
     throw new IllegalStateException("the node has stopped");
   }
 
-  /** Lets a long task on this thread keep feeds and leases moving. */
+  /** Lets a long task on this loop keep feeds and leases moving. */
   void stepIfDue() {
     if (System.nanoTime() - steppedNanos >= STEP_NANOS) {
       stepNow();
     }
   }
 
+  /** Returns once nothing more will run. */
   @Override
   public void close() {
     running = false;
     watch.close();
+    var _ = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     stopped.join();
   }
 
-  private void run() {
-    try {
-      while (running) {
-        Runnable task = tasks.poll(idleNanos, TimeUnit.NANOSECONDS);
-        // What has come together shares the next step.
-        steppedNanos = System.nanoTime();
-        for (; task != null && running; task = tasks.poll()) {
-          task.run();
-          stepIfDue();
-        }
-        stepNow();
-      }
-      stopped.complete(null);
-    } catch (Throwable e) {
-      running = false;
-      stopped.complete(null);
-      onFatal.accept(e);
+  /**
+   * Returns how long the next turn can wait. Tasks leave the sockets unread for one step's time.
+   */
+  private long endTurn() {
+    if (!running) {
+      return Long.MAX_VALUE;
     }
+    woken.set(false);
+    watch.watch(Thread.currentThread());
+    try {
+      // What has come together shares the next step.
+      steppedNanos = System.nanoTime();
+      runFor(tasks, Integer.MAX_VALUE, STEP_NANOS);
+      stepNow();
+    } catch (Throwable e) {
+      fail(e);
+    }
+    return tasks.isEmpty() ? idleNanos : 0;
+  }
+
+  /** Stopping the node waits for the threads that may be running this. */
+  private void fail(Throwable cause) {
+    running = false;
+    stopped.complete(null);
+    Thread.ofPlatform().name("log-fatal").start(() -> onFatal.accept(cause));
   }
 
   private void stepNow() {

@@ -342,7 +342,7 @@ public final class LogNode implements Service, AutoCloseable {
   private CompletableFuture<Reply> call(Call.Builder builder) {
     Call call = builder.build();
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    if (!host.offer(core -> core.call(call, reply::complete))) {
+    if (!host.offer(core -> core.call(call, reply::complete), call.getSerializedSize())) {
       Rejection rejection =
           stopped.get()
               ? Requests.rejection(Rejection.Kind.KIND_UNAVAILABLE, "this node has stopped")

@@ -51,10 +51,12 @@ class CoreThreadTest {
       List<Integer> served = new CopyOnWriteArrayList<>();
       List<Integer> callers = IntStream.range(0, 50).boxed().toList();
       for (int caller : callers) {
-        thread.offerCall(() -> {
-          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-          served.add(caller);
-        });
+        thread.offerCall(
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+              served.add(caller);
+            },
+            0);
       }
       CompletableFuture<Integer> servedBeforeRenewal = thread.submit(served::size);
       thread.start();

@@ -111,8 +111,8 @@ final class ReplicaDriver extends StateMachineAdapter {
       term = entries.getTerm();
       entries.next();
     }
-    if (self.equals(leader) && (urgent || !replica.proposesSoon())) {
-      commits.announce(term, batch.getLast().index(), urgent);
+    if (urgent && self.equals(leader)) {
+      commits.announce(term, batchedIndex, true);
     }
     unsavedBytes.addAndGet(bytes + batch.size());
     inReplica = true;
@@ -121,6 +121,10 @@ final class ReplicaDriver extends StateMachineAdapter {
     applying.stop();
     inReplica = false;
     appliedIndex = batchedIndex;
+    // After the replica, whose callers should not wait for this, and which may have proposed more.
+    if (!urgent && self.equals(leader) && !replica.proposesSoon()) {
+      commits.announce(term, batchedIndex, false);
+    }
   }
 
   @Override

@@ -94,7 +94,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
     if (cost <= BORROWING_BYTES
         && !isOnSlowPath()
-        && ((LendingLoop) channel().eventLoop()).tryBorrow(() -> send(frame, cost, Objects.requireNonNull(direct)))) {
+        && ((LendingLoop) channel().eventLoop())
+            .tryBorrow(() -> send(frame, cost, Objects.requireNonNull(direct)))) {
       return true;
     }
     // On the connection's own thread too, or this write could overtake those that are queued.

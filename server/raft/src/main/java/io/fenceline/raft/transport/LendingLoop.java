@@ -44,8 +44,6 @@ public final class LendingLoop extends SingleThreadIoEventLoop {
   /** Tasks and timers get their turn after so many sockets. */
   private static final int SOCKETS_AT_ONCE = 128;
 
-  private static final Runnable WAKE = () -> {};
-
   private final ReentrantLock turn;
   private final LongSupplier afterTurn;
   private final IoHandlerContext sleep = new Sleep();
@@ -129,7 +127,7 @@ public final class LendingLoop extends SingleThreadIoEventLoop {
   /** Has the loop's own thread take a turn, unless it has been shut down. */
   public void wake() {
     try {
-      execute(WAKE);
+      execute(() -> {});
     } catch (RejectedExecutionException _) {
       // It has taken its last.
     }

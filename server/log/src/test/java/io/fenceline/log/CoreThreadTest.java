@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,55 @@ class CoreThreadTest {
         disk.release();
       }
       await().until(() -> !thread.isStalled());
+    }
+  }
+
+  @Test
+  void callsAreLimitedByTheirBytesAndGiveThemBack() {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      int third = (int) (CoreThread.OFFERED_BYTES / 3);
+      assertThat(IntStream.range(0, 3).mapToObj(_ -> thread.offerCall(() -> {}, third)).toList())
+          .containsExactly(true, true, false);
+      assertThat(thread.offer(() -> {}, third)).as("other nodes' messages count apart").isTrue();
+
+      thread.start();
+      await().until(() -> thread.offerCall(() -> {}, 2 * third));
+    }
+  }
+
+  @Test
+  void aCallerThatFindsItIdleTakesTheTurnWithItsStep() {
+    List<Thread> stepped = new CopyOnWriteArrayList<>();
+    LongSupplier step =
+        () -> {
+          stepped.add(Thread.currentThread());
+          return Long.MAX_VALUE;
+        };
+    try (CoreThread thread = new CoreThread(step, _ -> {})) {
+      thread.start();
+      await()
+          .pollInSameThread()
+          .until(() -> {
+            CompletableFuture<Thread> ran = new CompletableFuture<>();
+            thread.executeHereIfIdle(() -> ran.complete(Thread.currentThread()));
+            return ran.join().equals(Thread.currentThread());
+          });
+      assertThat(stepped).contains(Thread.currentThread());
+    }
+  }
+
+  @Test
+  void aFailureStopsItOnWhicheverThreadItRuns() {
+    CompletableFuture<Throwable> fatal = new CompletableFuture<>();
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, fatal::complete)) {
+      thread.start();
+      thread.submit(() -> true).join();
+      thread.executeHereIfIdle(() -> {
+        throw new IllegalStateException("impossible");
+      });
+
+      assertThat(fatal.join()).hasMessage("impossible");
+      assertThat(thread.offerCall(() -> {}, 0)).isFalse();
     }
   }
 

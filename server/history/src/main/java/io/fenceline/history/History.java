@@ -92,7 +92,12 @@ public final class History implements AutoCloseable {
     }
   }
 
-  /** Queues events, in order, and blocks while the queue is full. It skips those that it holds. */
+  /** Waits while the queue is full. After that, a queue's worth of events is taken without a wait. */
+  public void awaitRoom() {
+    writer.awaitRoom();
+  }
+
+  /** Queues events, in order, and blocks if they overfill the queue. It skips those that it holds. */
   public void append(List<Event> events) {
     writer.append(events);
   }

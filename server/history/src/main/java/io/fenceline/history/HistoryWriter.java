@@ -29,7 +29,10 @@ final class HistoryWriter {
     void run() throws IOException, RocksDBException;
   }
 
-  /** In revokes or components; an event weighs at least {@link #EVENT_WEIGHT}. */
+  /**
+   * In revokes or components, each of at most {@link #BYTES_PER_WEIGHT}. An event weighs at least
+   * {@link #EVENT_WEIGHT}. The queue counts as full at this weight, and has room for as much again.
+   */
   private static final int QUEUE_WEIGHT = 1 << 17;
 
   private static final int EVENT_WEIGHT = 8;
@@ -54,7 +57,7 @@ final class HistoryWriter {
   private final ExecutorService saver =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("history-saver").daemon().factory());
-  private final Semaphore capacity = new Semaphore(QUEUE_WEIGHT);
+  private final Semaphore capacity = new Semaphore(2 * QUEUE_WEIGHT);
   private final AtomicInteger saving = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -96,6 +99,11 @@ final class HistoryWriter {
         return current;
       }
     }
+  }
+
+  void awaitRoom() {
+    capacity.acquireUninterruptibly(QUEUE_WEIGHT);
+    capacity.release(QUEUE_WEIGHT);
   }
 
   void append(List<Event> events) {

@@ -77,7 +77,17 @@ final class AppendedEntries implements AutoCloseable {
     }
   }
 
-  /** Whether {@link #prepare} is blocked in a read, so that no entry is applied. */
+  /** Runs a wait of the applying thread's, which counts as a stall if it lasts. */
+  void waitIn(Runnable wait) {
+    watch.watch(Thread.currentThread());
+    try {
+      wait.run();
+    } finally {
+      watch.watch(null);
+    }
+  }
+
+  /** Whether the applying thread is blocked by the disk, so that no entry is applied. */
   boolean isStalled() {
     return watch.isStalled();
   }

@@ -187,8 +187,13 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     }
   }
 
+  /**
+   * A node whose rows or history lag pauses here, and not on the loop, which goes on serving its
+   * links. A leader's requests then stay in flight, and so its intake lets no more in.
+   */
   private void handOver(List<Committed> decoded, Executor loop) {
     thread.await(applying);
+    appended.waitIn(state::awaitRoom);
     CompletableFuture<?> applied = new CompletableFuture<>();
     applying = applied;
     loop.execute(() -> {

@@ -65,7 +65,7 @@ final class WorkingState implements AutoCloseable {
   private final List<LateSeals> awaitedSeals = new ArrayList<>();
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private RocksStore store;
-  private WriteBehind writes;
+  private volatile WriteBehind writes;
   private volatile Ledger ledger;
   private volatile long cluster;
 
@@ -164,6 +164,12 @@ final class WorkingState implements AutoCloseable {
     } finally {
       open.unlockRead(stamp);
     }
+  }
+
+  /** Waits until further entries can be applied without a wait for the disk. Not for the core. */
+  void awaitRoom() {
+    writes.awaitRoom();
+    history.awaitRoom();
   }
 
   /** The threads that read ahead. Applying waits for them, so they do nothing else. */

@@ -31,14 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBehind implements Store, AutoCloseable {
   private static final long PERIOD_MILLIS = 100;
-  private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+
+  /**
+   * The queue counts as full at this size, and has room for as much again. Only an entry that
+   * rewrites the whole ledger, as an upgrade or a recovery does, goes beyond that and has to wait.
+   */
+  static final int MAX_UNWRITTEN_BYTES = 64 << 20;
 
   /** Roughly what a change costs in memory beside its value. */
   private static final long CHANGE_BYTES = 200;
 
   private final Store store;
   private final Map<ByteBuffer, RowChange> unwritten = new ConcurrentHashMap<>();
-  private final Semaphore capacity = new Semaphore(MAX_UNWRITTEN_BYTES);
+  private final Semaphore capacity = new Semaphore(2 * MAX_UNWRITTEN_BYTES);
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("log-rows").daemon().factory());
@@ -55,6 +60,12 @@ final class WriteBehind implements Store, AutoCloseable {
   WriteBehind(Store store) {
     this.store = store;
     var _ = writer.scheduleAtFixedRate(this::drain, PERIOD_MILLIS, PERIOD_MILLIS, MILLISECONDS);
+  }
+
+  /** Waits while the queue is full. Any thread may call. */
+  void awaitRoom() {
+    capacity.acquireUninterruptibly(MAX_UNWRITTEN_BYTES);
+    capacity.release(MAX_UNWRITTEN_BYTES);
   }
 
   /** Completes when the underlying store holds every write so far. */

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +75,31 @@ class WriteBehindTest {
       assertThatThrownBy(writes.written()::join).hasMessageContaining("cannot write the ledger");
       assertThatThrownBy(() -> writes.write(put("2")))
           .hasMessageContaining("cannot write the ledger");
+    }
+  }
+
+  @Test
+  void aFullQueueHoldsUpWhoeverWaitsForRoomAndNotTheWriteThatFilledIt() throws IOException {
+    try (RocksStore store = new RocksStore(directory);
+        WriteBehind writes = new WriteBehind(store)) {
+      CompletableFuture<Void> disk = new CompletableFuture<>();
+      var _ = writes.between(disk::join);
+      CompletableFuture<Void> room;
+      try {
+        byte[] large = new byte[WriteBehind.MAX_UNWRITTEN_BYTES / 4];
+        for (int i = 0; i < 6; i++) {
+          writes.write(List.of(new Store.Put(KEY, large)));
+        }
+        writes.write(put("last"));
+        room = CompletableFuture.runAsync(writes::awaitRoom);
+        assertThatThrownBy(() -> room.get(300, TimeUnit.MILLISECONDS))
+            .isInstanceOf(TimeoutException.class);
+      } finally {
+        disk.complete(null);
+      }
+      room.join();
+      writes.written().join();
+      assertThat(store.get(KEY)).asString(UTF_8).isEqualTo("last");
     }
   }
 

@@ -7,11 +7,9 @@ import io.fenceline.log.feed.Forwarder;
 import io.fenceline.log.feed.GatherMeters;
 import io.fenceline.log.feed.Placement;
 import io.fenceline.log.feed.SlowFollower;
-import io.fenceline.log.intake.RequestPacer;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry;
 import io.fenceline.log.ledger.Registry.TableKey;
-import io.fenceline.log.pacing.RunningMedian;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.time.HostClockPoller;
@@ -64,11 +62,9 @@ final class Fleet {
   private final AgentSessions agents;
   private final GatherMeters meters;
   private final SlowFollower adviser;
-  private final RunningMedian roundCost = new RunningMedian(RequestPacer.LONGEST_INTERVAL_NANOS);
   private FeedAdvice advice = FeedAdvice.getDefaultInstance();
   private Placement placement = Placement.of("", List.of(), 0, List.of());
   private long followerFedNanos;
-  private long farthestNanos;
   private long advisedNanos;
   private boolean owesMark;
   private String knownLeader = "";
@@ -150,11 +146,6 @@ final class Fleet {
     return clock.bootNanos() - followerFedNanos < FEEDING_NANOS;
   }
 
-  /** What the gathering usually takes, beyond the time that distance accounts for. */
-  long roundNanos() {
-    return roundCost.nanos();
-  }
-
   /** An entry has just given the ledger a new position. */
   void revoked(long nowNanos) {
     if (agents.feeds().hasPrimaries()) {
@@ -169,9 +160,8 @@ final class Fleet {
     }
   }
 
-  /** This leader proposes seals up to a revoke that it applied so long ago. */
-  void gathered(long through, long tookNanos) {
-    roundCost.add(tookNanos - farthestNanos);
+  /** This leader proposes seals up to this position. */
+  void gathered(long through) {
     meters.sealed(through);
   }
 
@@ -337,7 +327,6 @@ final class Fleet {
             "{}: the followers that are too slow to feed hosts are {}", self, next.getSlowList());
       }
       advice = next;
-      farthestNanos = adviser.farthestNanos(placement);
       toPeers(PeerMessage.newBuilder().setAdvice(advice));
     }
   }

@@ -1,13 +1,13 @@
 package io.fenceline.log.core;
 
 import io.fenceline.log.intake.AppRevokes;
+import io.fenceline.log.intake.Beat;
 import io.fenceline.log.intake.DueWithdrawals;
 import io.fenceline.log.intake.EndSettler;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.HoldsStarter;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
-import io.fenceline.log.intake.RequestPacer;
 import io.fenceline.log.intake.RequestWeigher;
 import io.fenceline.log.intake.RevokeGatherer;
 import io.fenceline.log.intake.Tidier;
@@ -75,9 +75,10 @@ final class Leader {
   private final Intake intake;
   private final RequestWeigher weigher;
   private final Reads reads;
-  private final RequestPacer pacer;
+  private final Beat beat;
   private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final Set<TableKey> amending = new HashSet<>();
+  private int requestsInFlight;
   private long lastEvictionNanos;
   private long applyNanos;
   private long steppedNanos;
@@ -122,7 +123,7 @@ final class Leader {
             nowNanos);
     this.stages = stages;
     this.reads = reads;
-    this.pacer = new RequestPacer(nowNanos);
+    this.beat = new Beat(nowNanos);
     this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
     this.weigher = new RequestWeigher(ledger, intake);
     this.lastEvictionNanos = nowNanos;
@@ -131,7 +132,7 @@ final class Leader {
   /** Ends the term. What has not been proposed yet is abandoned with the rest. */
   void stop() {
     appRevokes.flush();
-    pacer.flush();
+    beat.flush();
     gatherer.flush();
     reads.stop();
   }
@@ -142,7 +143,7 @@ final class Leader {
   }
 
   boolean holdsRequests(long nowNanos) {
-    return pacer.nanosUntilDue(nowNanos) != Long.MAX_VALUE;
+    return beat.nanosUntilDue(nowNanos) != Long.MAX_VALUE;
   }
 
   Sealer sealer() {
@@ -202,7 +203,7 @@ final class Leader {
     if (!Requests.isRead(request)) {
       appRevokes.pass(
           request,
-          () -> pacer.add(pending.weight(), () -> gatherer.add(request, pending.weight(), then)));
+          () -> beat.add(pending.weight(), () -> gatherer.add(request, pending.weight(), then)));
     } else if (ledger.canAnswerReads()) {
       reads.add(request, then);
     } else {
@@ -215,10 +216,12 @@ final class Leader {
 
   private void order(Request request, Consumer<@Nullable Answer> then) {
     Runnable committed = stages.startCommit(request);
+    requestsInFlight++;
     propose(
         LogEntry.newBuilder()
             .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
         answer -> {
+          requestsInFlight--;
           if (answer != null) {
             committed.run();
           }
@@ -241,12 +244,13 @@ final class Leader {
   void step(long nowNanos) {
     steppedNanos = nowNanos;
     sealing.step(nowNanos);
+    beat.answered(requestsInFlight == 0 && sealing.hasCaughtUp());
     // The log's own revokes wait for those of a recovery's gap. One that came before the repeat of
     // an app's revoke would add to it, and so overtake a ticket from the gap. Announced ends cannot
     // wait.
     boolean closed = ledger.recoveries().isClosed() && !ledger.endDates().hasAnnounced();
-    // In a storm, renewals and ends share the commit of the next requests.
-    if (pacer.nanosOfRest(nowNanos) <= 0 && renewer.takeTurn(nowNanos)) {
+    // In a storm, renewals and ends share the append of the next beat.
+    if (beat.nanosOfRest(nowNanos) <= 0 && renewer.takeTurn(nowNanos)) {
       if (ledger.founded() && closed) {
         renewer.propose(0);
       } else if (ledger.founded()) {
@@ -269,17 +273,17 @@ final class Leader {
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();
-    pacer.step(hosts.all().size(), fleet.roundNanos(), nowNanos);
+    beat.step(hosts.all().size(), nowNanos);
     gatherer.flush();
   }
 
   /** How soon requests, renewals or a look for seals, have waited long enough. */
   long nanosUntilDue(long nowNanos) {
     return Math.min(
-        pacer.nanosUntilDue(nowNanos),
+        beat.nanosUntilDue(nowNanos),
         Math.min(
             sealing.nanosUntilDue(nowNanos),
-            Math.max(pacer.nanosOfRest(nowNanos), renewer.nanosUntilDue(nowNanos))));
+            Math.max(beat.nanosOfRest(nowNanos), renewer.nanosUntilDue(nowNanos))));
   }
 
   /**

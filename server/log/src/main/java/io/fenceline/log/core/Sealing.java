@@ -80,6 +80,11 @@ final class Sealing {
     callRoll(nowNanos);
   }
 
+  /** Whether the latest revoke waits for no host. An earlier one may, for an open effect. */
+  boolean hasCaughtUp() {
+    return Math.max(proposedThrough, ledger.firstOpen() - 1) >= ledger.position();
+  }
+
   long nanosUntilDue(long nowNanos) {
     return sealWaits ? sealRate.nanosUntilReady(nowNanos) : Long.MAX_VALUE;
   }
@@ -111,7 +116,7 @@ final class Sealing {
             (nowNanos - electedNanos) / 1_000_000);
       }
       proposedThrough = through;
-      fleet.gathered(through, stages.nanosOpen(through, nowNanos));
+      fleet.gathered(through);
     }
     // The time is read after the facts, so they were all true by then.
     log.propose(

@@ -116,14 +116,6 @@ public final class SlowFollower {
     }
   }
 
-  /** The round trip to the farthest follower that can feed. */
-  public long farthestNanos(Placement placement) {
-    return placement.followers().stream()
-        .mapToLong(node -> follower(node).distanceNanos)
-        .max()
-        .orElse(0);
-  }
-
   /** Call this every so often. */
   public Optional<String> judge(Placement placement, long nowNanos) {
     List<String> feeding = placement.followers();

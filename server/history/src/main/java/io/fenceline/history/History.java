@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A question about a recent revoke is answered from memory. Others may read the disk, and throw
  * {@link HistoryException} if what they need is damaged or missing. Futures complete on the writer
- * thread, so their callbacks must only hand over.
+ * thread or on the ledger's, so their callbacks must only hand over.
  */
 public final class History implements AutoCloseable {
   /** What a node gives to making one bundle, and again to checking one of another node's. */
@@ -229,7 +229,8 @@ public final class History implements AutoCloseable {
   }
 
   /**
-   * Completes once any of these receipts exists and is complete. The limits of {@link #completion}
+   * Completes once {@link #complete} has any of these receipts, which may be before their seal is
+   * stored. The limits of {@link #completion}
    * apply.
    */
   public CompletableFuture<Void> anyCompletion(SortedSet<Long> ids) {
@@ -255,7 +256,8 @@ public final class History implements AutoCloseable {
 
   /** The compact receipts of those that are complete, in the order given. */
   public List<Receipt> complete(Collection<Long> ids) {
-    return read(view -> new ReceiptBuilder(view).complete(ids));
+    List<EarlySeals.Early> early = writer.early.now();
+    return read(view -> new ReceiptBuilder(view).complete(ids, early));
   }
 
   /**

@@ -44,6 +44,7 @@ final class HistoryWriter {
   /** The most positions that one {@link #anySealed} may wait for. */
   static final int LONGEST_RUN = 64;
 
+  final EarlySeals early = new EarlySeals();
   final Waiters forEvents = new Waiters();
   final Waiters forSeals = new Waiters();
   final Waiters forRollCalls = new Waiters();
@@ -87,7 +88,7 @@ final class HistoryWriter {
 
   /** It waits under its first position, so each seal also wakes those that start just before it. */
   CompletableFuture<Void> anySealed(long first, long last) {
-    return forSeals.await(() -> head().anyComplete(first, last) ? 0 : first);
+    return forSeals.await(() -> early.now().stream().anyMatch(seal -> seal.meets(first, last)) || head().anyComplete(first, last) ? 0 : first);
   }
 
   /** The current store, which the caller must release. */
@@ -110,6 +111,11 @@ final class HistoryWriter {
     List<Event> own = List.copyOf(events);
     int weight = (int) Math.min(QUEUE_WEIGHT, weight(own));
     capacity.acquireUninterruptibly(weight);
+    for (Event event : own) {
+      if (early.add(event, head())) {
+        wakeForSeals(event);
+      }
+    }
     Queue<List<Event>> queue = queued;
     queue.add(own);
     var _ =
@@ -137,6 +143,7 @@ final class HistoryWriter {
   /** Completes with whether it has kept records that the snapshot lacks. */
   CompletableFuture<Boolean> load(Path snapshot, boolean salvage, Archives archives) {
     AtomicBoolean kept = new AtomicBoolean();
+    early.clear();
     return between(
             () -> {
               HistoryStore next =
@@ -249,14 +256,13 @@ final class HistoryWriter {
     if (sinceSalvage != null) {
       sinceSalvage.addAll(events);
     }
-    for (Event event : events) {
-      event
-          .getSealed()
-          .getSealsList()
-          .forEach(seal -> forSeals.wake(seal.getFirst() - LONGEST_RUN + 1, seal.getLast()));
-    }
+    events.forEach(this::wakeForSeals);
     forEvents.wake(1, head().event());
     forRollCalls.wake(1, head().calledThrough());
+  }
+
+  private void wakeForSeals(Event event) {
+    event.getSealed().getSealsList().forEach(seal -> forSeals.wake(seal.getFirst() - LONGEST_RUN + 1, seal.getLast()));
   }
 
   private CompletableFuture<Void> checkpoint(HistoryStore marked, Path snapshot) {

@@ -43,7 +43,7 @@ record ReceiptBuilder(HistoryView view) {
   }
 
   /** Neighbours mostly share a chunk and a seal, which are then looked up once. */
-  List<Receipt> complete(Collection<Long> positions) {
+  List<Receipt> complete(Collection<Long> positions, List<EarlySeals.Early> early) {
     List<Receipt> complete = new ArrayList<>(positions.size());
     Chunk chunk = null;
     StoredSeal seal = null;
@@ -52,7 +52,7 @@ record ReceiptBuilder(HistoryView view) {
         chunk = view.chunk(position).orElse(null);
       }
       if (chunk != null && (seal == null || position < seal.first() || position > seal.last())) {
-        seal = view.seal(position).orElse(null);
+        seal = view.seal(position).orElseGet(() -> EarlySeals.find(early, position));
       }
       if (chunk != null && seal != null) {
         complete.add(compact(chunk.revoke(position), seal));

@@ -6,6 +6,7 @@ import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import io.fenceline.api.Role;
 import io.fenceline.api.http.ApiCall;
@@ -211,7 +212,10 @@ public record RevokeEndpoints(
     long first = accepted.first();
     call.transport().setReplyHeader("idempotent-replayed", Boolean.toString(accepted.repeated()));
     call.transport().sendAhead(ApiProtocol.LINE_ACCEPTED, accepted);
-    CompletableFuture<Void> completion = receipts.history().completion(first, accepted.last());
+    CompletableFuture<Void> completion =
+        first == accepted.last() && !accepted.repeated()
+            ? receipts.history().anyCompletion(ImmutableSortedSet.of(first))
+            : receipts.history().completion(first, accepted.last());
     if (!accepted.repeated()) {
       meters.accepted((int) (accepted.last() - first + 1), call.elapsedNanos());
       var _ = completion.thenRun(() -> meters.completed(first, call.elapsedNanos()));
@@ -227,7 +231,7 @@ public record RevokeEndpoints(
     long id = answer.getFirstPosition();
     if (complete && !answer.getRepeated()) {
       // A receipt that has just completed is still in memory.
-      return Future.succeededFuture(receipts.history().compact(id).orElseThrow());
+      return Future.succeededFuture(receipts.history().complete(List.of(id)).getFirst());
     }
     String lag = "the revoke was accepted, but this node lags; ask for receipt " + id;
     return receipts

@@ -98,7 +98,7 @@ final class CoreThread implements Executor, AutoCloseable {
    * Only for a thread that nothing else waits for, since a turn can be long.
    */
   void executeHereIfIdle(Runnable task) {
-    if (!running || !loop.tryBorrow(() -> tasks.add(task))) {
+    if (!running || !tasks.isEmpty() || !loop.tryBorrow(() -> tasks.add(task))) {
       execute(task);
     }
   }

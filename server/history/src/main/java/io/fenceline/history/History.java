@@ -92,12 +92,16 @@ public final class History implements AutoCloseable {
     }
   }
 
-  /** Waits while the queue is full. After that, a queue's worth of events is taken without a wait. */
+  /**
+   * Waits while the queue is full. After that, a queue's worth of events is taken without a wait.
+   */
   public void awaitRoom() {
     writer.awaitRoom();
   }
 
-  /** Queues events, in order, and blocks if they overfill the queue. It skips those that it holds. */
+  /**
+   * Queues events, in order, and blocks if they overfill the queue. It skips those that it holds.
+   */
   public void append(List<Event> events) {
     writer.append(events);
   }
@@ -230,8 +234,7 @@ public final class History implements AutoCloseable {
 
   /**
    * Completes once {@link #complete} has any of these receipts, which may be before their seal is
-   * stored. The limits of {@link #completion}
-   * apply.
+   * stored. The limits of {@link #completion} apply.
    */
   public CompletableFuture<Void> anyCompletion(SortedSet<Long> ids) {
     List<CompletableFuture<Void>> runs = new ArrayList<>();

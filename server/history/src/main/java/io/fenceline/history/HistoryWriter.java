@@ -88,7 +88,11 @@ final class HistoryWriter {
 
   /** It waits under its first position, so each seal also wakes those that start just before it. */
   CompletableFuture<Void> anySealed(long first, long last) {
-    return forSeals.await(() -> early.now().stream().anyMatch(seal -> seal.meets(first, last)) || head().anyComplete(first, last) ? 0 : first);
+    return forSeals.await(() ->
+        early.now().stream().anyMatch(seal -> seal.meets(first, last))
+                || head().anyComplete(first, last)
+            ? 0
+            : first);
   }
 
   /** The current store, which the caller must release. */
@@ -262,7 +266,10 @@ final class HistoryWriter {
   }
 
   private void wakeForSeals(Event event) {
-    event.getSealed().getSealsList().forEach(seal -> forSeals.wake(seal.getFirst() - LONGEST_RUN + 1, seal.getLast()));
+    event
+        .getSealed()
+        .getSealsList()
+        .forEach(seal -> forSeals.wake(seal.getFirst() - LONGEST_RUN + 1, seal.getLast()));
   }
 
   private CompletableFuture<Void> checkpoint(HistoryStore marked, Path snapshot) {

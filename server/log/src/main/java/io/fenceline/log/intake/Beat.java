@@ -85,7 +85,9 @@ public final class Beat {
     return waiting.isEmpty() ? Long.MAX_VALUE : nanosOfRest(nowNanos);
   }
 
-  /** Until the next beat, unless answers come sooner. Zero or less if a request would go at once. */
+  /**
+   * Until the next beat, unless answers come sooner. Zero or less if a request would go at once.
+   */
   public long nanosOfRest(long nowNanos) {
     return (answered ? earliestNanos : latestNanos) - nowNanos;
   }

@@ -59,7 +59,6 @@ class LendingLoopTest {
       }
     }
     assertThat(overlapped).isFalse();
-
   }
 
   @Test
@@ -117,7 +116,11 @@ class LendingLoopTest {
   }
 
   private void borrow(Runnable task) {
-    await().pollInSameThread().pollInterval(1, MILLISECONDS).atMost(60, SECONDS).until(() -> loop.tryBorrow(task));
+    await()
+        .pollInSameThread()
+        .pollInterval(1, MILLISECONDS)
+        .atMost(60, SECONDS)
+        .until(() -> loop.tryBorrow(task));
   }
 
   private void alone(Runnable work) {

@@ -70,7 +70,14 @@ public final class LendingLoop extends SingleThreadIoEventLoop {
    * @param afterTurn runs at the end of each turn, and says how many nanoseconds the next can wait
    */
   public static LendingLoop single(String name, LongSupplier afterTurn) {
-    return new LendingLoop(null, daemons(name), new ReentrantLock(), afterTurn);
+    Executor thread =
+        loop ->
+            daemons(name)
+                .execute(() -> {
+                  Thread.currentThread().setName(name);
+                  loop.run();
+                });
+    return new LendingLoop(null, thread, new ReentrantLock(), afterTurn);
   }
 
   static EventLoopGroup group(String name, int count) {

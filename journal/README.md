@@ -118,6 +118,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
 - [draining-hosts](draining-hosts.md): The drain, silent hosts, failed feeders and pools.
 - [cloud-notices](cloud-notices.md): A host drains itself while its cloud announces its end.
+- [slow-hosts](slow-hosts.md): A host that most receipts wait for is named, and only an operator sets it aside.
 - [kernel-resets](kernel-resets.md): The kernel resets a stuck sender's sockets with no help from the JVM or the watchdog.
 - [recalled-hosts](recalled-hosts.md): Its components stay in the registry for the next agent, and no receipt waits for them.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.

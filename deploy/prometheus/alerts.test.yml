@@ -41,6 +41,17 @@ tests:
       - expr: count(ALERTS{alertname="FencelineNoLeader", alertstate="firing"})
         eval_time: 70s
         exp_samples: [{ labels: "{}", value: 1 }]
+  - name: a slow host is named within half a minute
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_node_leads{instance="n1"}', values: 1x10 }
+      - { series: 'fenceline_slow_host_wait_seconds{instance="n1", host="h3"}', values: 0.9x10 }
+    alert_rule_test:
+      - alertname: FencelineSlowHost
+        eval_time: 25s
+        exp_alerts:
+          - exp_labels: { instance: n1, host: h3, severity: warning }
+            exp_annotations: { summary: Most receipts wait 900ms for the host h3. }
   - name: an agent's restart hides no kill
     interval: 5s
     input_series:

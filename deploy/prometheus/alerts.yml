@@ -41,7 +41,13 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} agents report trouble, such as a drifting clock. The status names it."
+          summary: "{{ $value }} hosts have trouble, such as a drifting clock or slow answers. The status names it."
+      - alert: FencelineSlowHost
+        expr: (fenceline_slow_host_wait_seconds > 0) and on (instance) (fenceline_node_leads == 1)
+        for: 20s
+        labels: { severity: warning }
+        annotations:
+          summary: "Most receipts wait {{ $value | humanizeDuration }} for the host {{ $labels.host }}."
       - alert: FencelineNodeClockOrDisk
         expr: max(fenceline_nodes_in_trouble) > 0
         for: 1m

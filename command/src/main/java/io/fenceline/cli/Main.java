@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.api.Preloader;
 import io.fenceline.cli.cluster.BackupCommand;
 import io.fenceline.cli.cluster.DeclareCommand;
+import io.fenceline.cli.cluster.HostCommands;
 import io.fenceline.cli.cluster.InitCommand;
 import io.fenceline.cli.cluster.NodeCommands;
 import io.fenceline.cli.cluster.RestoreCommand;
@@ -94,6 +95,7 @@ public final class Main {
           KeyCommands.class,
           KeyRingCommands.class,
           NodeCommands.class,
+          HostCommands.class,
           TimeCommands.class,
           BackupCommand.class,
           RecoverCommands.class,

@@ -619,6 +619,18 @@ public final class FencelineClient implements AutoCloseable {
     return act(Exchange.of(HttpMethod.DELETE, "/v1/nodes/" + segment(name)).once(), Route.HEALTHY);
   }
 
+  /**
+   * Has the log give that host no further lease, until {@link #readmit}. It keeps its credential.
+   */
+  public CompletableFuture<Void> setAside(String host) {
+    return act(Exchange.of(HttpMethod.PUT, "/v1/set-aside/" + segment(host)).once(), Route.HEALTHY);
+  }
+
+  public CompletableFuture<Void> readmit(String host) {
+    return act(
+        Exchange.of(HttpMethod.DELETE, "/v1/set-aside/" + segment(host)).once(), Route.HEALTHY);
+  }
+
   /** Sets the directories, the same on every node, that old history moves to. */
   public CompletableFuture<Void> setArchive(List<String> directories) {
     byte[] body = ApiProtocol.encode(Map.of("directories", directories));

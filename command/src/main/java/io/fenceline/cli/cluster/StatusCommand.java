@@ -35,6 +35,7 @@ public final class StatusCommand extends ClientCommand {
             heading(status)
                 + lostSites(status)
                 + time(status.timeInDoubt())
+                + setAside(status.setAside())
                 + holds(status)
                 + recovery(client, status)
                 + weakGuards(client, status)
@@ -87,6 +88,13 @@ public final class StatusCommand extends ClientCommand {
     return doubt == null
         ? ""
         : TimeCommands.describe(doubt) + " Check the clocks, and run 'fenceline time confirm'.\n";
+  }
+
+  private static String setAside(@Nullable List<String> hosts) {
+    return hosts == null
+        ? ""
+        : "Hosts that are SET ASIDE: %s. 'fenceline host readmit' undoes that.\n"
+            .formatted(String.join(", ", hosts));
   }
 
   private static String at(@Nullable String site) {

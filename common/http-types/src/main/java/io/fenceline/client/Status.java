@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials null from a node of 0.1.0
  * @param holds null from a node before 0.5.0
  * @param timeInDoubt null unless the log doubts the time
+ * @param setAside the hosts that an operator has stopped the leases of, or null if there are none
  */
 public record Status(
     String cluster,
@@ -36,7 +37,8 @@ public record Status(
     @Nullable Absent absent,
     @Nullable Credentials credentials,
     @Nullable Holds holds,
-    @Nullable TimeInDoubt timeInDoubt) {
+    @Nullable TimeInDoubt timeInDoubt,
+    @Nullable List<String> setAside) {
 
   /**
    * What the log knew of the time at most 10 s ago. A grant is held once its end has come by the

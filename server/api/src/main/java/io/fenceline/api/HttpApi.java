@@ -23,6 +23,7 @@ import io.fenceline.api.endpoint.RevokeEndpoints;
 import io.fenceline.api.endpoint.RevokeGroupEndpoint;
 import io.fenceline.api.endpoint.RollCallEndpoints;
 import io.fenceline.api.endpoint.SearchEndpoints;
+import io.fenceline.api.endpoint.SetAsideEndpoints;
 import io.fenceline.api.endpoint.StaticFiles;
 import io.fenceline.api.endpoint.WatchEndpoint;
 import io.fenceline.api.http.Access;
@@ -125,6 +126,7 @@ final class HttpApi implements AutoCloseable {
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
                 new DeclarationEndpoints(log, administration).all(),
                 new AdminEndpoints(node, keys.signer(), log, receipts).all(),
+                new SetAsideEndpoints(log, receipts, records, administration).all(),
                 new RestoreEndpoints(receipts).all(),
                 new RecoveryEndpoints(log, pool("recovery", 2)).all(),
                 new CredentialEndpoints(log, keys, records, administration).all(),

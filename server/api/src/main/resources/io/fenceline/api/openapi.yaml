@@ -1084,6 +1084,29 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/set-aside/{name}:
+    put:
+      operationId: setAside
+      summary: Give a host no further lease
+      description: The host is fenced when its lease ends, and keeps its credential. A name that the cluster does not know gets 404.
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/once"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: readmit
+      summary: Give leases again to a host that was set aside
+      description: It changes nothing if the host is not set aside.
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/once"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/archive:
     put:
       operationId: setArchive
@@ -1983,6 +2006,7 @@ components:
             stage: { enum: ["off", waiting, "on"], description: The log takes holds only when this is on. }
             open: { type: integer, description: The open holds and bars. }
             oldest: { type: string, format: date-time, description: When the oldest was placed. }
+        set_aside: { type: array, items: { type: string }, description: The hosts that an operator has set aside. Absent if there are none. }
         time_in_doubt:
           type: object
           description: Absent unless the log doubts the time. It then holds an end by the latest of these, and revokes it by the earliest.

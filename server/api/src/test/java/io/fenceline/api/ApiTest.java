@@ -268,6 +268,7 @@ class ApiTest extends OnThreeNodes {
     List.of("/v1/status", "/v1/registry").forEach(fresh::get);
     fresh.send("PUT", "/v1/declarations", "{'declared':[]}");
     fresh.post("/v1/compactions", "");
+    assertThat(fresh.send("PUT", "/v1/set-aside/nobody", "").status()).isEqualTo(404);
     assertThat(fresh.send("PUT", "/v1/time", "{'time':'2020-01-01T00:00:00Z'}").status())
         .isEqualTo(409);
     assertThat(fresh.send("PUT", "/v1/time", "{'time':'" + Instant.now() + "'}").status())
@@ -279,6 +280,9 @@ class ApiTest extends OnThreeNodes {
     fresh
         .as(fresh.post("/v1/join-tokens", "{'host':'doc'}").json().get("token").asText())
         .post("/v1/enrolments", "{'public_key':'" + key + "'}");
+    fresh.send("PUT", "/v1/set-aside/doc", "");
+    assertThat(fresh.get("/v1/status").json().at("/set_aside/0").asText()).isEqualTo("doc");
+    fresh.send("DELETE", "/v1/set-aside/doc", "");
     fresh.post("/v1/revokes/preview", "{'targets':[{'patient':'hal','app':'doc'}]}");
     fresh.post("/v1/grants/list", "{'patient':'hal'}");
     fresh.post("/v1/consent-records/write", "{'records':[{'key':'k','revision':0,'value':'v'}]}");

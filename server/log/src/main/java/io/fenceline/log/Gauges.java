@@ -5,7 +5,11 @@ import io.fenceline.protocol.pb.HostStatus;
 import io.fenceline.protocol.pb.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -15,16 +19,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes a node's latest view of the cluster as metrics. */
 final class Gauges {
+  /** Only the slowest are named, since each is a series of its own. */
+  private static final int NAMED_HOSTS = 10;
+
   private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
   private volatile long oldestOpenNanos;
   private volatile int appsLeft = Limits.APPS;
   private final Set<String> sites = new HashSet<>();
   private volatile @Nullable MeterRegistry registry;
+  private volatile @Nullable MultiGauge slowHosts;
 
   void update(ClusterStatus latest, long latestOldestOpenNanos, int latestAppsLeft) {
     appsLeft = latestAppsLeft;
     status = latest;
     oldestOpenNanos = latestOldestOpenNanos;
+    nameSlowHosts();
     MeterRegistry meters = registry;
     // Only the log nodes' sites, since a host may name any.
     for (NodeStatus node : latest.getNodesList()) {
@@ -32,6 +41,35 @@ final class Gauges {
         registerSite(meters, node.getSite());
       }
     }
+  }
+
+  /** While no host is slow, one series with an empty name says so. */
+  private void nameSlowHosts() {
+    List<MultiGauge.Row<?>> rows =
+        hosts()
+            .filter(host -> host.getReceiptsWaitMillis() > 0)
+            .sorted(Comparator.comparingLong(HostStatus::getReceiptsWaitMillis).reversed())
+            .map(HostStatus::getHost)
+            .distinct()
+            .limit(NAMED_HOSTS)
+            .<MultiGauge.Row<?>>map(this::waitFor)
+            .toList();
+    MultiGauge gauge = slowHosts;
+    if (gauge != null) {
+      gauge.register(rows.isEmpty() ? List.of(waitFor("")) : rows);
+    }
+  }
+
+  private MultiGauge.Row<?> waitFor(String name) {
+    Supplier<Number> seconds =
+        () ->
+            hosts()
+                    .filter(host -> host.getHost().equals(name))
+                    .mapToLong(HostStatus::getReceiptsWaitMillis)
+                    .max()
+                    .orElse(0)
+                / 1e3;
+    return MultiGauge.Row.of(Tags.of("host", name), seconds);
   }
 
   private void registerSite(MeterRegistry meters, String site) {
@@ -49,6 +87,8 @@ final class Gauges {
 
   void register(MeterRegistry meters) {
     registry = meters;
+    slowHosts = MultiGauge.builder("fenceline.slow.host.wait.seconds").register(meters);
+    nameSlowHosts();
     gauge(meters, "position", () -> status.getPosition());
     gauge(meters, "term", () -> status.getTerm());
     gauge(meters, "grants", () -> status.getGrants());

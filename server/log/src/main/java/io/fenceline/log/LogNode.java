@@ -45,6 +45,9 @@ public final class LogNode implements Service, AutoCloseable {
   /** A setting whose key is this and a credential's or token's id withdraws it. */
   public static final String WITHDRAWN = Ledger.WITHDRAWN;
 
+  /** With a host's name after it, the setting that stops that host's leases. */
+  public static final String SET_ASIDE = Ledger.SET_ASIDE;
+
   /** The setting that lists the archive's directories, with commas between them. */
   public static final String ARCHIVE = "archive";
 

@@ -48,6 +48,21 @@ class LimitsIT extends OnCluster {
   }
 
   @Test
+  void receiptWaitsForTheReaderOfAnEffectThatWentOnLongAfterItsWrite() throws Exception {
+    var address = UnixDomainSocketAddress.of(directory.resolve("socket"));
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address);
+        SocketChannel sender = SocketChannel.open(server.getLocalAddress())) {
+      guard.<Exception>run(
+          ticket,
+          permit -> {
+            sender.write(UTF_8.encode(SECRET));
+            Thread.sleep(2_500);
+          });
+      assertReceiptWaits();
+    }
+  }
+
+  @Test
   void receiptWaitsForAPipesReaderOnlyUntilItHasRead() throws Exception {
     Path pipe = directory.resolve("pipe");
     try (Permit.Scope own = Permit.outside()) {

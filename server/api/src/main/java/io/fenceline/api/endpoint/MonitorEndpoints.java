@@ -50,7 +50,12 @@ public record MonitorEndpoints(
             .thenApplyAsync(
                 status ->
                     Reply.json(
-                        StatusReplies.of(node, status, history.roster().absent(), credentials)),
+                        StatusReplies.of(
+                            node,
+                            status,
+                            history.roster().absent(),
+                            credentials,
+                            service.settings())),
                 call.turnsOn(workers)));
   }
 

@@ -6,6 +6,7 @@ import io.fenceline.api.http.CredentialReport;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Status;
+import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.HostStatus;
@@ -16,7 +17,9 @@ import io.fenceline.receipt.Absent;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the log's status into the API's form. */
@@ -24,7 +27,11 @@ final class StatusReplies {
   private StatusReplies() {}
 
   static Status of(
-      String node, ClusterStatus status, @Nullable Absent absent, CredentialReport credentials) {
+      String node,
+      ClusterStatus status,
+      @Nullable Absent absent,
+      CredentialReport credentials,
+      Map<String, String> settings) {
     int leaseMillis = status.getLeaseMillis();
     return new Status(
         HexFormat.of().toHexDigits(status.getCluster()),
@@ -43,7 +50,18 @@ final class StatusReplies {
         absent,
         credentials.list(status.getNodesList().stream().map(NodeStatus::getName).toList()),
         holds(status),
-        status.hasDoubtedTime() ? doubt(status.getDoubtedTime(), status.getHeldEnds()) : null);
+        status.hasDoubtedTime() ? doubt(status.getDoubtedTime(), status.getHeldEnds()) : null,
+        setAside(settings));
+  }
+
+  private static @Nullable List<String> setAside(Map<String, String> settings) {
+    List<String> hosts =
+        settings.keySet().stream()
+            .filter(key -> key.startsWith(LogNode.SET_ASIDE))
+            .map(key -> key.substring(LogNode.SET_ASIDE.length()))
+            .sorted()
+            .toList();
+    return hosts.isEmpty() ? null : hosts;
   }
 
   private static Status.TimeInDoubt doubt(LogTime time, long heldEnds) {

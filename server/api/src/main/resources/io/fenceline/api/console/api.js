@@ -11,6 +11,7 @@
  *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
  *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent, holds?: {stage: string, open: number, oldest?: string},
  *   recovery?: Recovered,
+ *   set_aside?: string[],
  *   credentials?: {in_trouble: number, listed: {kind: string, name: string, ends?: string, trouble?: string}[]}}} Status
  * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number,
  *   enforcement: string}} Member

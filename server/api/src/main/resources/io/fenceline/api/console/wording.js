@@ -220,6 +220,7 @@ export function headlines(status, weak) {
     [Boolean(status.absent), "bad", status.absent ? `${absent(status.absent)}: no receipt covers them` : ""],
     [Boolean(recovery), "warn", `A recovery is unfinished, and holds ${counted(recovery?.unconfirmed ?? 0, "grant")}`],
     [holding > 0, "warn", `${counted(holding, "component")} in an effect on a ${stoppedGrant(status)}`],
+    [Boolean(status.set_aside), "warn", `Set aside by an operator: ${status.set_aside?.join(", ")}`],
     [quiet > 0, "warn", `${counted(quiet, "host")} silent`],
     [down > 0 && spare > 0, "warn", unreachable],
     [nodeTroubles > 0, "warn", `${counted(nodeTroubles, "log node")} in trouble`],

@@ -308,7 +308,7 @@ public final class Core {
 
   /** The cluster as this node alone sees it. */
   public ClusterStatus ownStatus() {
-    return StatusReport.of(log, ledger, hosts, clock.bootNanos())
+    return StatusReport.of(log, ledger, hosts, traces.slowHosts, clock.bootNanos())
         .addAllHosts(foreignTables.unregistered(clock.bootNanos()))
         .build();
   }

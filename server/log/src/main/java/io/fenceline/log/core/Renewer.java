@@ -51,6 +51,10 @@ final class Renewer {
     if (!Registry.isServedBy(table.row(), incarnation)) {
       return;
     }
+    if (ledger.isSetAside(table.row().getHost())) {
+      table.trouble("");
+      return;
+    }
     boolean contradicts = ledger.recent().contradicts(renew.getPosition(), renew.getDigest());
     if (contradicts) {
       table.trouble("its table holds another history");

@@ -53,6 +53,7 @@ public final class RoundTraces {
   private final Map<Phase, Timer> timers = new EnumMap<>(Phase.class);
   private final NavigableMap<Long, TracedRound> open = new TreeMap<>();
   private final Map<Long, Long> sealedNanos = new ConcurrentHashMap<>();
+  final SlowHosts slowHosts = new SlowHosts();
   private long startedNanos;
   private long loggedNanos;
   private long loggedTotalNanos;
@@ -135,6 +136,7 @@ public final class RoundTraces {
 
   private void publish(TracedRound round, long nowNanos) {
     round.nanos.forEach(this::record);
+    slowHosts.add(round.appliedNanos, round.late);
     sealedNanos.values().removeIf(sealed -> nowNanos - sealed > REPLY_PATIENCE_NANOS);
     sealedNanos.put(round.position, nowNanos);
     long total = round.totalNanos();

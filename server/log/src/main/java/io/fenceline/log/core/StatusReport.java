@@ -37,10 +37,12 @@ public final class StatusReport {
   private static final String ON_TWO_MACHINES =
       "its credential or its name is in use on two machines, which receipts cannot tell apart.";
 
+  private static final String SLOW = "it is slow, and most receipts wait %d ms for it.";
+
   private StatusReport() {}
 
   static ClusterStatus.Builder of(
-      ReplicatedLog log, Ledger ledger, HostStates hosts, long nowNanos) {
+      ReplicatedLog log, Ledger ledger, HostStates hosts, SlowHosts slow, long nowNanos) {
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setCluster(ledger.cluster())
@@ -76,6 +78,7 @@ public final class StatusReport {
             .filter(table -> !table.laggards().isEmpty() || !table.silent().isEmpty())
             .count();
     long share = Math.max(1, LAGGARDS / Math.max(1, lagging));
+    Map<Integer, Long> waitNanos = slow.waitNanos(nowNanos);
     for (HostState table : hosts.all()) {
       if (table.row().getRecalled()) {
         continue; // Its agent stopped in order, which is no trouble, and nothing waits for it.
@@ -85,6 +88,12 @@ public final class StatusReport {
       if (namesakes.size() > 1
           && namesakes.stream().anyMatch(other -> table.runsBeside(other, nowNanos))) {
         host.setTrouble((ON_TWO_MACHINES + " " + host.getTrouble()).strip());
+      }
+      Long nanos = waitNanos.get(host.getTable());
+      if (nanos != null && !host.getLeaseExpired()) {
+        host.setReceiptsWaitMillis(TimeUnit.NANOSECONDS.toMillis(nanos));
+        host.setTrouble(
+            (SLOW.formatted(host.getReceiptsWaitMillis()) + " " + host.getTrouble()).strip());
       }
       status.addHosts(host);
     }

@@ -8,6 +8,7 @@ import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Laggard;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,11 @@ final class TracedRound {
 
   final long position;
   final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
-  private final long appliedNanos;
+
+  /** How long each {@linkplain SlowHosts late} host took, by the number of its table. */
+  final Map<Integer, Long> late = new HashMap<>();
+
+  final long appliedNanos;
   private long lookedNanos;
 
   /** The hosts that the receipt still waits for, or null before the first look. */
@@ -106,7 +111,7 @@ final class TracedRound {
     if (!awaited.isEmpty()) {
       HostState one = awaited.getFirst();
       int before = awaited.size();
-      awaited.removeIf(host -> hasStopped(host) || host.expiredThrough(nowNanos) >= position);
+      awaited.removeIf(host -> isDoneWith(host, nowNanos));
       last = awaited.isEmpty() ? name(one, before - 1) : last;
     }
     long ageNanos = nowNanos - appliedNanos;
@@ -119,6 +124,18 @@ final class TracedRound {
     if (awaited.isEmpty()) {
       nanos.putIfAbsent(Phase.LAST_HOST, ageNanos);
     }
+  }
+
+  /** It also notes the host's time, if that is late. */
+  private boolean isDoneWith(HostState host, long nowNanos) {
+    if (!hasStopped(host) && host.expiredThrough(nowNanos) < position) {
+      return false;
+    }
+    long ageNanos = nowNanos - appliedNanos;
+    if (ageNanos - nanos.getOrDefault(Phase.HALF_OF_HOSTS, ageNanos) >= SlowHosts.LATE_NANOS) {
+      late.put(host.row().getNumber(), ageNanos);
+    }
+    return true;
   }
 
   private boolean hasStopped(HostState host) {

@@ -49,6 +49,9 @@ public final class Ledger {
   /** A setting whose key is this and a node's name says whose turn it is to add or remove it. */
   public static final String MEMBER_TURN = "member-turn/";
 
+  /** A setting whose key is this and a host's name keeps the leader from leasing to that host. */
+  public static final String SET_ASIDE = "set-aside/";
+
   /** Of the log's entries and the messages between log nodes. Earlier entries still apply. */
   public static final int FORMAT_VERSION = 8;
 
@@ -464,6 +467,11 @@ public final class Ledger {
   /** Any thread may call. */
   public boolean withdrawn(String credential) {
     return settings().containsKey(WITHDRAWN + credential);
+  }
+
+  /** Any thread may call. */
+  public boolean isSetAside(String host) {
+    return settings().containsKey(SET_ASIDE + host);
   }
 
   /** How many credentials and tokens are withdrawn. Any thread may call. */

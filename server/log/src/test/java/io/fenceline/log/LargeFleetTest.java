@@ -235,10 +235,11 @@ class LargeFleetTest {
     connect(hosts).forEach(agent -> node.core.received(agent, join));
     node.pass(1);
 
+    // A batch of this size waits for no beat, so one is applied in every millisecond.
+    int batch = Math.max(16, hosts / 16);
     for (int millis = 1; millis <= 100; millis++) {
-      // A batch of this size is not paced, so one is applied in every millisecond.
-      long position = revoke(16);
-      assertThat(node.ledger.firstOpen()).isGreaterThan(position - 16L * spacingMillis);
+      long position = revoke(batch);
+      assertThat(node.ledger.firstOpen()).isGreaterThan(position - (long) batch * spacingMillis);
     }
 
     assertThat(node.events).filteredOn(Event::hasSealed).hasSize(seals);

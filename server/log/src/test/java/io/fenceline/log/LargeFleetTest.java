@@ -236,7 +236,7 @@ class LargeFleetTest {
     node.pass(1);
 
     // A batch of this size waits for no beat, so one is applied in every millisecond.
-    int batch = Math.max(16, hosts / 16);
+    int batch = Math.clamp(hosts / 16, 16, 128);
     for (int millis = 1; millis <= 100; millis++) {
       long position = revoke(batch);
       assertThat(node.ledger.firstOpen()).isGreaterThan(position - (long) batch * spacingMillis);

@@ -34,6 +34,8 @@ public final class Beat {
    */
   private static final int HEAVY_ITEMS = 16;
 
+  private static final int ALWAYS_HEAVY_ITEMS = 128;
+
   /**
    * A beat of so many requests lasts {@link #RUSH_NANOS} at least. At such rates the commits are
    * the cost, whatever the fleet.
@@ -62,7 +64,8 @@ public final class Beat {
   /** Takes what sends a request on. */
   public void add(int weight, Runnable release) {
     waiting.add(release);
-    if (weight - RequestWeigher.ENTRY_WEIGHT >= Math.max(HEAVY_ITEMS, hosts / HEAVY_ITEMS)) {
+    if (weight - RequestWeigher.ENTRY_WEIGHT
+        >= Math.clamp(hosts / HEAVY_ITEMS, HEAVY_ITEMS, ALWAYS_HEAVY_ITEMS)) {
       hurried = true;
       flush();
     }

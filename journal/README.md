@@ -41,6 +41,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [small-rows](small-rows.md): A grant in about 50 bytes, and a migration that stops nothing.
 - [callers-shares](callers-shares.md): A caller gets more of anything only while it holds less than is free.
 - [disk-space](disk-space.md): New grants are refused once no majority has room, and the rest of the disk is for revokes.
+- [diallers](diallers.md): A transfer lives while the node confirms progress, and every dialler tries all of a name's addresses.
 - [reusing-numbers](reusing-numbers.md): How an ended grant's number passes on.
 - [sharing-the-log](sharing-the-log.md): A share for single grants, batches bounded by time, and a record of each stall.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.

@@ -108,7 +108,7 @@ final class CallStream {
   private Future<Void> listen(HttpClientResponse response) {
     response.exceptionHandler(this::end);
     if (response.statusCode() != 200) {
-      return Replies.read(response, unused -> {});
+      return Replies.read(response, heard, unused -> {});
     }
     return response.handler(this::read).end();
   }

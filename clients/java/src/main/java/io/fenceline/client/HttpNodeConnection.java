@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import io.fenceline.base.Reachable;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -10,8 +11,11 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.SocketAddress;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -30,19 +34,27 @@ final class HttpNodeConnection implements NodeConnection {
     }
 
     private Future<HttpClientConnection> open(Address address) {
-      HttpConnectOptions options =
-          new HttpConnectOptions()
-              .setServer(SocketAddress.inetSocketAddress(address.port(), address.host()))
-              .setHost(ApiProtocol.SERVER_NAME)
-              .setPort(address.port());
       // This way a client that is closing fails the future, and throws nothing.
-      return Future.succeededFuture(options)
+      return Future.succeededFuture(address)
+          .compose(this::lookUp)
+          .map(server ->
+              new HttpConnectOptions()
+                  .setServer(SocketAddress.inetSocketAddress(server))
+                  .setHost(ApiProtocol.SERVER_NAME)
+                  .setPort(address.port()))
           .compose(http::connect)
           .andThen((opened, failure) -> {
             if (failure == null) {
               opened.exceptionHandler(unused -> {});
             }
           });
+    }
+
+    /** As the system does, and afresh for each connection. */
+    private Future<InetSocketAddress> lookUp(Address address) {
+      Callable<InetSocketAddress> find =
+          () -> Reachable.among(InetAddress.getAllByName(address.host()), address.port());
+      return loop.executeBlocking(find, false);
     }
   }
 
@@ -65,6 +77,8 @@ final class HttpNodeConnection implements NodeConnection {
     this.listener = listener;
     pool = new ConnectionPool(first, () -> connector.open(address));
     first.closeHandler(unused -> listener.closed(this, "it closed the connection"));
+    // A node pings while a batch arrives, since the probe may be stuck behind that.
+    first.pingHandler(unused -> listener.heard());
     first.goAwayHandler(unused -> listener.closed(this, "it is closing"));
   }
 
@@ -92,7 +106,7 @@ final class HttpNodeConnection implements NodeConnection {
   @Override
   public Future<Readiness> probe() {
     return request(pool.first(), PROBE)
-        .compose(Replies::body)
+        .compose(response -> Replies.body(response, listener::heard))
         .map(body -> ApiProtocol.decode(body.getBytes(), Readiness.class));
   }
 
@@ -109,7 +123,7 @@ final class HttpNodeConnection implements NodeConnection {
     }
     return request(pool.pick(), exchange)
         .andThen(unused -> begun.run())
-        .compose(response -> Replies.read(response, reader));
+        .compose(response -> Replies.read(response, listener::heard, reader));
   }
 
   @Override

@@ -183,6 +183,7 @@ final class Lane {
     NodeLink.ProbeRate rate = rate(stalled, nowNanos);
     links.all().forEach(link -> link.tick(nowNanos, lateNanos, rate));
     links.refresh(nowNanos);
+    links.all().forEach(link -> link.seekAnotherNode(stalled && !links.hasHealthyNode(), nowNanos));
     List<NodeLink> left = links.all().stream().filter(links::shouldLeave).toList();
     if (nowNanos - sweptNanos >= MILLISECONDS.toNanos(ClientTimings.SWEEP)
         || !wereLeft.containsAll(left)) {

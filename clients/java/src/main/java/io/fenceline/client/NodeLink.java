@@ -32,6 +32,7 @@ final class NodeLink implements NodeConnection.Listener {
   private final NodeConnection.Connector connector;
   private final long silenceNanos;
   private final Runnable changed;
+  private final OtherNodeSearch search;
 
   private @Nullable NodeConnection connection;
   private @Nullable Readiness readiness;
@@ -61,6 +62,7 @@ final class NodeLink implements NodeConnection.Listener {
     this.silenceNanos = MILLISECONDS.toNanos(silenceMillis);
     this.askedNanos = loop.nanoTime() - ProbeRate.IDLE.probeNanos;
     this.changed = changed;
+    search = new OtherNodeSearch(loop, address, connector);
   }
 
   /**
@@ -86,6 +88,21 @@ final class NodeLink implements NodeConnection.Listener {
     } else if (!asking && sinceAsked >= rate.probeNanos) {
       probe(connection, nowNanos);
     }
+  }
+
+  /** Hangs up on a node that cannot serve, if no other can and its address leads elsewhere too. */
+  void seekAnotherNode(boolean noneServes, long nowNanos) {
+    search.tick(
+        noneServes && answers(),
+        nowNanos,
+        found -> {
+          if (connection != null
+              && readiness != null
+              && !readiness.healthy()
+              && !readiness.node().equals(found.node())) {
+            closed(connection, "it cannot confirm, and its address now leads to " + found.node());
+          }
+        });
   }
 
   boolean answers() {

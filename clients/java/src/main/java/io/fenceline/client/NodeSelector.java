@@ -57,6 +57,10 @@ final class NodeSelector {
             .orElse(null);
   }
 
+  boolean hasHealthyNode() {
+    return best != null;
+  }
+
   /** Whether the best node leads, and shows no sign of having stopped. */
   boolean hasLeader() {
     return best != null && best.isLeader() && best.answersPromptly();

@@ -18,27 +18,33 @@ final class Replies {
 
   private Replies() {}
 
-  /** Completes at the reply's end, and fails if it is a refusal. */
-  static Future<Void> read(HttpClientResponse response, Consumer<byte[]> reader) {
+  /**
+   * Completes at the reply's end, and fails if it is a refusal.
+   *
+   * @param heard runs for each piece that arrives
+   */
+  static Future<Void> read(HttpClientResponse response, Runnable heard, Consumer<byte[]> reader) {
     if (response.statusCode() >= 300) {
-      return body(response).compose(body -> Future.failedFuture(refusal(body.getBytes())));
+      return body(response, heard).compose(body -> Future.failedFuture(refusal(body.getBytes())));
     }
     Consumer<Buffer> documents = json -> reader.accept(json.getBytes());
     if (ApiProtocol.JSON_LINES.equals(response.getHeader("content-type"))) {
-      return feed(response, RecordParser.newDelimited("\n", documents::accept));
+      return feed(response, heard, RecordParser.newDelimited("\n", documents::accept));
     }
-    return body(response).onSuccess(documents::accept).mapEmpty();
+    return body(response, heard).onSuccess(documents::accept).mapEmpty();
   }
 
-  static Future<Buffer> body(HttpClientResponse response) {
+  static Future<Buffer> body(HttpClientResponse response, Runnable heard) {
     Buffer body = Buffer.buffer();
-    return feed(response, body::appendBuffer).map(body);
+    return feed(response, heard, body::appendBuffer).map(body);
   }
 
-  private static Future<Void> feed(HttpClientResponse response, Handler<Buffer> sink) {
+  private static Future<Void> feed(
+      HttpClientResponse response, Runnable heard, Handler<Buffer> sink) {
     Promise<Void> ended = Promise.promise();
     AtomicLong bytes = new AtomicLong();
     response.handler(chunk -> {
+      heard.run();
       if (bytes.addAndGet(chunk.length()) <= MAX_BYTES) {
         sink.handle(chunk);
       } else if (ended.tryFail(TOO_LARGE.because("the reply is over " + MAX_BYTES + " bytes"))) {

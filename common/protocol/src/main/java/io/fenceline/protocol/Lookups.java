@@ -1,12 +1,14 @@
 package io.fenceline.protocol;
 
+import io.fenceline.base.Reachable;
+import io.netty.resolver.AbstractAddressResolver;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
-import io.netty.resolver.InetNameResolver;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -17,7 +19,8 @@ import java.util.function.Function;
 
 /**
  * Looks names up as the system does, but off the event loops. One lost DNS packet blocks a lookup
- * for 5 s, which is longer than the lease that the loop's other connections carry.
+ * for 5 s, which is longer than the lease that the loop's other connections carry. Of several
+ * addresses, it gives one that is {@link Reachable}.
  */
 final class Lookups extends AddressResolverGroup<InetSocketAddress> {
   interface NameService {
@@ -36,26 +39,33 @@ final class Lookups extends AddressResolverGroup<InetSocketAddress> {
 
   @Override
   protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
-    return new InetNameResolver(loop) {
+    return new AbstractAddressResolver<>(loop, InetSocketAddress.class) {
       @Override
-      protected void doResolve(String name, Promise<InetAddress> result) {
-        lookUp(name, found -> found[0], result);
+      protected boolean doIsResolved(InetSocketAddress address) {
+        return !address.isUnresolved();
       }
 
       @Override
-      protected void doResolveAll(String name, Promise<List<InetAddress>> result) {
-        lookUp(name, found -> List.of(found), result);
+      protected void doResolve(InetSocketAddress name, Promise<InetSocketAddress> result) {
+        lookUp(name, found -> found, result);
       }
-    }.asAddressResolver();
+
+      @Override
+      protected void doResolveAll(InetSocketAddress name, Promise<List<InetSocketAddress>> result) {
+        lookUp(name, List::of, result);
+      }
+    };
   }
 
-  private <T> void lookUp(String name, Function<InetAddress[], T> pick, Promise<T> result) {
-    boolean isNumeric = NetUtil.createByteArrayFromIpAddressString(name) != null;
+  private <T> void lookUp(
+      InetSocketAddress name, Function<InetSocketAddress, T> shape, Promise<T> result) {
+    String host = name.getHostString();
+    boolean isNumeric = NetUtil.createByteArrayFromIpAddressString(host) != null;
     Executor where = isNumeric ? Runnable::run : threads;
     where.execute(() -> {
       try {
-        result.trySuccess(pick.apply(names.find(name)));
-      } catch (UnknownHostException | RuntimeException e) {
+        result.trySuccess(shape.apply(Reachable.among(names.find(host), name.getPort())));
+      } catch (IOException | RuntimeException e) {
         result.tryFailure(e);
       }
     });

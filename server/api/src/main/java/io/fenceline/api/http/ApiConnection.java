@@ -1,5 +1,6 @@
 package io.fenceline.api.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -26,6 +27,9 @@ final class ApiConnection {
 
   private static final int PING_BYTES = 8;
 
+  /** A third of the silence after which a client moves its batches. */
+  private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(200);
+
   private final HttpConnection connection;
   private final StampedTls tls;
   private final Context loop;
@@ -37,6 +41,8 @@ final class ApiConnection {
   private long headsDecoded;
   private long headsServed;
   private long sentAfter;
+  private long uploadedNanos = System.nanoTime();
+  private long toldNanos = uploadedNanos;
   private Future<?> pinging = Future.succeededFuture();
 
   ApiConnection(
@@ -89,6 +95,22 @@ final class ApiConnection {
       pinging = connection.ping(Buffer.buffer(new byte[PING_BYTES])).map(_ -> sentAfter = position);
     }
     return pinging.timeout(1, SECONDS);
+  }
+
+  /**
+   * Some of a batch has arrived. The caller's probes may be stuck behind the rest, so a ping tells
+   * it that the node is alive.
+   */
+  void uploads(boolean canPing) {
+    uploadedNanos = System.nanoTime();
+    if (canPing && uploadedNanos - toldNanos >= PROGRESS_NANOS) {
+      toldNanos = uploadedNanos;
+      var _ = connection.ping(Buffer.buffer(new byte[PING_BYTES]));
+    }
+  }
+
+  long uploadedNanos() {
+    return uploadedNanos;
   }
 
   void callBegan() {

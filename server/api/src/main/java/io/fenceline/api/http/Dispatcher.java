@@ -21,6 +21,8 @@ import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.net.URLDecoder;
@@ -36,6 +38,7 @@ public record Dispatcher(
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final String NO_ENDPOINT = "none";
   public static final long SEND_MILLIS = 10_000;
+  private static final int PIECE_BYTES = 256 << 10;
   private static final long DRAIN_MILLIS = 1_000;
   private static final int NO_MEMORY_RETRY_MILLIS = 100;
 
@@ -202,11 +205,33 @@ public record Dispatcher(
         response.putHeader("content-security-policy", PAGE_POLICY);
       }
     }
-    Future<Void> sent = response.end(reply.body());
+    if (!response.headWritten() && reply.body().length() > PIECE_BYTES) {
+      response.putHeader("content-length", "" + reply.body().length());
+    }
+    Future<Void> sent = sendFrom(0, reply.body(), http);
     if (!request.isEnded()) {
       http.loop().owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnlessEnded(http));
     }
-    return withinTime(sent, http);
+    return sent;
+  }
+
+  /** Each piece has its own time, so a large reply lasts while its reader makes progress. */
+  private static Future<Void> sendFrom(int start, Buffer body, HttpTransport http) {
+    HttpServerResponse response = http.request().response();
+    if (body.length() - start <= PIECE_BYTES) {
+      return withinTime(response.end(start == 0 ? body : body.slice(start, body.length())), http);
+    }
+    Promise<Void> rest = Promise.promise();
+    withinTime(response.write(body.slice(start, start + PIECE_BYTES)), http)
+        .onFailure(rest::fail)
+        // A turn of the loop keeps the stack flat, and lets other callers in.
+        .onSuccess(_ ->
+            http.loop()
+                .runOnContext(_ ->
+                    Future.succeededFuture(start + PIECE_BYTES)
+                        .compose(next -> sendFrom(next, body, http))
+                        .onComplete(rest)));
+    return rest.future();
   }
 
   private static Future<Void> withinTime(Future<Void> sent, HttpTransport http) {

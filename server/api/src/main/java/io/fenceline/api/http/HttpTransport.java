@@ -16,7 +16,6 @@ import java.util.function.IntConsumer;
 
 /** A call that is an HTTP request of its own. */
 record HttpTransport(HttpServerRequest request, ApiConnection connection) implements CallTransport {
-  static final long BODY_MILLIS = 5_000;
   private static final int HEADER_BYTES = 128;
 
   Context loop() {
@@ -57,16 +56,11 @@ record HttpTransport(HttpServerRequest request, ApiConnection connection) implem
     reserve.accept((int) declared);
     Promise<byte[]> whole = Promise.promise();
     Buffer body = Buffer.buffer((int) declared);
-    long timer =
-        loop()
-            .owner()
-            .setTimer(
-                BODY_MILLIS,
-                _ ->
-                    whole.tryFail(
-                        TOO_SLOW.retryAfter(
-                            kind.retryMillis, "the body took over " + BODY_MILLIS + " ms")));
+    Upload upload = new Upload(connection, kind, whole);
     request.handler(chunk -> {
+      if (kind.isBatch()) {
+        connection.uploads(isMultiplexed());
+      }
       if (body.length() + chunk.length() > limit) {
         whole.tryFail(kind.tooLarge());
       } else if (!whole.future().isComplete()) {
@@ -86,7 +80,7 @@ record HttpTransport(HttpServerRequest request, ApiConnection connection) implem
     return whole
         .future()
         .andThen(_ -> {
-          loop().owner().cancelTimer(timer);
+          upload.end();
           // The request outlives its share of memory if the rest of a refused body is still coming.
           if (!request.isEnded()) {
             request.handler(_ -> {}).endHandler(null);

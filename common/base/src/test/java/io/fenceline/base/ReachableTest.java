@@ -1,0 +1,46 @@
+package io.fenceline.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("AddressSelection") // They are numbers.
+class ReachableTest {
+  private final InetAddress one = InetAddress.getByName("127.0.0.1");
+  private final InetAddress two = InetAddress.getByName("127.0.0.2");
+  private final InetAddress[] both = {one, two};
+
+  ReachableTest() throws IOException {}
+
+  @Test
+  void anAddressThatRefusesIsPassedOver() throws IOException {
+    try (ServerSocket node = new ServerSocket(0, 5, two)) {
+      assertThat(Reachable.among(both, node.getLocalPort()).getAddress()).isEqualTo(two);
+    }
+  }
+
+  @Test
+  void soIsOneThatIsSilent() throws IOException {
+    try (ServerSocket node = new ServerSocket(0, 5, two);
+        ServerSocket silent = new ServerSocket(node.getLocalPort(), 1, one);
+        Socket first = new Socket(one, silent.getLocalPort());
+        Socket second = new Socket(one, silent.getLocalPort())) {
+      assertThat(first.isConnected() && second.isConnected()).as("its backlog is full").isTrue();
+
+      assertThat(Reachable.among(both, node.getLocalPort()).getAddress()).isEqualTo(two);
+    }
+  }
+
+  @Test
+  void ifNoneAcceptsTheFirstIsLeftToFail() throws IOException {
+    try (Socket deaf = new Socket()) {
+      deaf.bind(null);
+
+      assertThat(Reachable.among(both, deaf.getLocalPort()).getAddress()).isEqualTo(one);
+    }
+  }
+}

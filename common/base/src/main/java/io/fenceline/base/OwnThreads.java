@@ -24,6 +24,17 @@ public final class OwnThreads {
     OWN.set(true);
   }
 
+  /** For a thread that stands in for such a loop. */
+  public static void includingCurrent(Runnable task) {
+    boolean before = OWN.get();
+    OWN.set(true);
+    try {
+      task.run();
+    } finally {
+      OWN.set(before);
+    }
+  }
+
   public static boolean includeCurrent() {
     return OWN.get();
   }

@@ -120,10 +120,12 @@ public final class LendingLoop extends SingleThreadIoEventLoop {
       if (hasTasks() || isShuttingDown()) {
         return false;
       }
-      task.run();
-      if (endTurn() < wakeNanos) {
-        wake();
-      }
+      OwnThreads.includingCurrent(() -> {
+        task.run();
+        if (endTurn() < wakeNanos) {
+          wake();
+        }
+      });
       return true;
     } finally {
       borrower = null;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.base.OwnThreads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -84,6 +85,16 @@ class LendingLoopTest {
     CompletableFuture<Thread> task = new CompletableFuture<>();
     borrow(() -> loop.execute(() -> task.complete(Thread.currentThread())));
     assertThat(task.join()).isEqualTo(own);
+  }
+
+  /** A guard in the same JVM would otherwise refuse its writes, as the application's. */
+  @Test
+  void aBorrowerCountsAsOneOfTheProductsThreadsOnlyMeanwhile() {
+    AtomicBoolean own = new AtomicBoolean();
+    borrow(() -> own.set(OwnThreads.includeCurrent()));
+
+    assertThat(own).isTrue();
+    assertThat(OwnThreads.includeCurrent()).isFalse();
   }
 
   @Test

@@ -49,6 +49,9 @@ final class Nodes {
   /** About the length of a lease. */
   private static final long JUST_DIED_NANOS = 3_000 * MILLIS;
 
+  /** Its owner calls more often than this, unless the process is held up. */
+  private static final long OWN_PAUSE_NANOS = 100 * MILLIS;
+
   private static final class Node {
     final int number;
     NodeState state = NodeState.getDefaultInstance();
@@ -116,6 +119,7 @@ final class Nodes {
   /** It has feeders, and its last primary was not a log node. */
   private boolean expectsFeeder;
 
+  private long awakeNanos = NEVER;
   private long chosenNanos = LONG_AGO;
   private long progressNanos = LONG_AGO;
   private boolean loadingTable;
@@ -185,7 +189,22 @@ final class Nodes {
   }
 
   void heard(int node, long nowNanos) {
+    excuseOwnPause(nowNanos);
     nodes.get(node).heardNanos = nowNanos;
+  }
+
+  /** What came while this process stood still has yet to be read, so no parent was late then. */
+  private void excuseOwnPause(long nowNanos) {
+    long pausedNanos = awakeNanos == NEVER ? 0 : nowNanos - awakeNanos - OWN_PAUSE_NANOS;
+    awakeNanos = nowNanos;
+    if (pausedNanos > 0) {
+      for (Node node : nodes) {
+        node.heardNanos += node.introduced ? pausedNanos : 0;
+      }
+      progressNanos += pausedNanos;
+      targetSeenNanos += pausedNanos;
+      unansweredSinceNanos += unansweredSinceNanos == NEVER ? 0 : pausedNanos;
+    }
   }
 
   /** Whether the primary's last word put it behind what the table held at that moment. */
@@ -285,11 +304,24 @@ final class Nodes {
 
   /** Picks the primary; true if it is another one now. */
   boolean choose(long nowNanos, long position) {
+    return choose(nowNanos, position, LAG_NANOS);
+  }
+
+  /** A feeder knows its node's position only from heartbeats, and one of those may be late. */
+  void chooseForFeeder(long nowNanos) {
+    choose(
+        nowNanos,
+        primaryState().getPosition(),
+        LAG_NANOS + AgentLinkTimings.silentAfterNanos(false));
+  }
+
+  private boolean choose(long nowNanos, long position, long lagNanos) {
+    excuseOwnPause(nowNanos);
     if (position >= target) {
       noteTarget(nowNanos);
     }
     Node current = primary;
-    boolean failing = current == null || isFailing(current, nowNanos, position);
+    boolean failing = current == null || isFailing(current, nowNanos, position, lagNanos);
     if (current != null && !failing && (loadingTable || !isMisplaced(current, nowNanos))) {
       return false;
     }
@@ -401,13 +433,13 @@ final class Nodes {
                 && nowNanos - node.changedNanos < BACK_OFF_NANOS));
   }
 
-  private boolean isFailing(Node node, long nowNanos, long position) {
+  private boolean isFailing(Node node, long nowNanos, long position, long lagNanos) {
     boolean stalled =
         nowNanos - Math.max(progressNanos, targetSeenNanos) > AgentLinkTimings.STALL_NANOS;
     if (loadingTable) {
       return nowNanos - progressNanos > AgentLinkTimings.STALL_NANOS;
     }
-    boolean lags = node.state.getPosition() < target && nowNanos - targetSeenNanos > LAG_NANOS;
+    boolean lags = node.state.getPosition() < target && nowNanos - targetSeenNanos > lagNanos;
     return !node.speaks(nowNanos)
         || (node.state.getInTouch()
             ? hasMissedAnElection(node, nowNanos)

@@ -69,9 +69,12 @@ class FeederCoreTest implements FeederCore.Child {
     }
   }
 
+  /** It ticks meanwhile, or it would take the time for a pause of its own. */
   private void pass(int millis) {
-    nanos += millis * MILLIS;
-    core.tick();
+    for (int i = 0; i < millis; i++) {
+      nanos += MILLIS;
+      core.tick();
+    }
   }
 
   @Override

@@ -51,19 +51,20 @@ class FeederLinkTest extends OnOneNode {
   }
 
   @Test
-  void aThousandHostsBehindFeedersAreFedTogetherEveryFiveMillisecondsAtMost() {
+  void aFeederGetsItsNextFeedOnceAnyOfItsHostsHasAnswered() {
     List<FakeFeeder> feeders =
         IntStream.range(0, 10).mapToObj(i -> new FakeFeeder(node, "f" + i)).toList();
     var fleet = IntStream.range(0, 1_000).mapToObj(i -> subscribe(feeders.get(i % 10), i)).toList();
     node.pass(100);
     long position = node.revoke(LABS);
     assertThat(fleet).allMatch(child -> through(child) == position);
-    var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(position));
-    IntStream.range(0, 1_000).forEach(i -> feeders.get(i % 10).say(i, report));
 
     long next = node.revoke(LABS);
     node.pass(3);
     assertThat(fleet).allMatch(child -> through(child) == position);
+
+    var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(position));
+    IntStream.range(0, 10).forEach(i -> feeders.get(i).say(i, report));
     node.pass(1);
     assertThat(fleet).allMatch(child -> through(child) == next);
   }
@@ -71,11 +72,13 @@ class FeederLinkTest extends OnOneNode {
   @Test
   void aBackedUpFeederIsSentNothingAndDelaysNoOther() {
     List<OneNode.Agent> children = subscribe(100);
-    OneNode.Agent elsewhere = subscribe(new FakeFeeder(node, "g"), 100);
+    FakeFeeder other = new FakeFeeder(node, "g");
+    OneNode.Agent elsewhere = subscribe(other, 100);
     node.pass(10);
     feeder.messages.clear();
     feeder.writable = false;
     for (int i = 0; i < 50; i++) {
+      other.say(100, FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(i)));
       assertThat(node.revoke(LABS)).isEqualTo(through(elsewhere));
       node.pass(20);
     }

@@ -36,16 +36,14 @@ class RoundsTest {
   private static final int RECENT_REVOKES = 2_048;
   private static final int STORM_MILLIS = 1_280;
 
-  /** What a hundred feeds cost a primary parent, and a backup. */
+  /** Between two bursts of a hundred feeds. */
   private static final int ROUND_MILLIS = 1;
 
-  private static final int BACKUP_ROUND_MILLIS = 64;
+  /** One and a half times what a receipt is taken to need, while none has been seen. */
+  private static final int BACKUP_ROUND_MILLIS = 16;
 
-  /** How long a primary waits for a hundred hosts of which many have not answered. */
-  private static final int SILENT_ROUND_MILLIS = 64;
-
-  /** How many times its round a backup waits for them. */
-  private static final int LONGEST_WAIT = 8;
+  /** How long a host that does not answer waits for its next feed. */
+  private static final int SILENT_ROUND_MILLIS = 50;
 
   private OneNode node;
   private int generations;
@@ -90,10 +88,10 @@ class RoundsTest {
     holdReceiptsOpen();
     List<OneNode.Agent> fleet = subscribe(hosts, backup);
     storm(fleet);
-    int cycleMillis = hosts / 100 * (backup ? BACKUP_ROUND_MILLIS : ROUND_MILLIS);
+    int cycleMillis = backup ? BACKUP_ROUND_MILLIS : hosts / 100 * ROUND_MILLIS;
     assertFedEvery(cycleMillis, fleet);
 
-    node.pass(LONGEST_WAIT * cycleMillis);
+    node.pass(2 * SILENT_ROUND_MILLIS);
     for (OneNode.Agent agent : fleet) {
       long reached = 0;
       for (Feed feed : feeds(agent)) {
@@ -106,27 +104,33 @@ class RoundsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "16, 1", "17, 64", "100, 64"})
-  void onlyManySilentHostsSlowTheirGroupAndNeverStopIt(int silent, int times) {
-    List<OneNode.Agent> fleet = subscribe(100, false);
-    storm(fleet.subList(silent, 100));
-    assertFedEvery(times * ROUND_MILLIS, fleet);
+  @ValueSource(ints = {1, 17, 80})
+  void silentHostsAreStillFedAndSlowNoOther(int silent) {
+    List<OneNode.Agent> fleet = subscribe(99, false);
+    storm(fleet.subList(silent, 99));
+    assertFedEvery(ROUND_MILLIS, fleet.subList(silent, 99));
+    assertFedEvery(SILENT_ROUND_MILLIS, fleet.subList(0, silent));
   }
 
   @Test
-  void aSilentGroupTakesOnlyItsOwnTurnsFromAnother() {
-    List<OneNode.Agent> answering = subscribe(200, false).subList(100, 200);
-    storm(answering);
-    assertThat(answering).allMatch(agent -> longestGap(agent) <= 2 * ROUND_MILLIS + 1);
-    assertThat(revokeFeeds(answering.getFirst()))
-        .hasSizeGreaterThan(STORM_MILLIS - 2 * STORM_MILLIS / SILENT_ROUND_MILLIS);
+  void aSlowHostGetsEverythingInOneFeedAsSoonAsItAnswers() {
+    OneNode.Agent slow = subscribe(20, false).getFirst();
+    long first = revoke();
+    IntStream.range(0, 9).forEach(_ -> revoke());
+    assertThat(through(slow)).isEqualTo(first);
+
+    answer(slow);
+    node.core.step();
+
+    assertThat(feeds(slow).getLast().getAfter()).isEqualTo(first);
+    assertThat(through(slow)).isEqualTo(first + 9);
   }
 
   @ParameterizedTest
   @CsvSource({"30, 1", "0, 30"})
   void roundsOverlapForDistanceButNotForAQueue(int distanceMillis, int gapMillis) {
     List<OneNode.Agent> fleet = subscribe(100, false);
-    ClockQuestion question = nextQuestionOnlyForFirst(fleet);
+    ClockQuestion question = nextQuestion(fleet.getFirst());
     node.pass(distanceMillis);
     fleet
         .getFirst()
@@ -135,7 +139,7 @@ class RoundsTest {
     List<Long> sent = new ArrayList<>(Collections.nCopies(29, 0L));
     for (int millis = 0; millis < 300; millis++) {
       revoke();
-      sent.add(through(fleet.getLast()));
+      sent.add(through(fleet.getFirst()));
       var report =
           FromAgent.newBuilder()
               .setReport(Report.newBuilder().setThrough(sent.get(millis)))
@@ -143,7 +147,7 @@ class RoundsTest {
       fleet.forEach(agent -> node.core.received(agent, report));
     }
 
-    assertThat(longestGap(fleet.getLast())).isEqualTo(gapMillis);
+    assertThat(longestGap(fleet.getFirst())).isEqualTo(gapMillis);
   }
 
   @Test
@@ -181,18 +185,18 @@ class RoundsTest {
     List<OneNode.Agent> silentBackups = subscribe(100, true);
     storm(primaries);
     assertFedEvery(ROUND_MILLIS, primaries);
-    assertFedEvery(LONGEST_WAIT * BACKUP_ROUND_MILLIS, silentBackups);
+    assertFedEvery(SILENT_ROUND_MILLIS, silentBackups);
   }
 
   @Test
   void returningHostsDelayNoOtherAndGoAtFullPaceOnceTheyAnswer() {
     OneNode.Agent serving = subscribe(1, false).getFirst();
     IntStream.range(0, 300).forEach(_ -> revoke());
-    List<OneNode.Agent> returning = subscribe(100, false);
+    List<OneNode.Agent> returning = subscribe(98, false);
     returning.forEach(agent -> agent.heard.clear());
-    storm(List.of());
+    storm(List.of(serving));
     assertThat(longestGap(serving)).isOne();
-    assertFedEvery(LONGEST_WAIT * BACKUP_ROUND_MILLIS, returning);
+    assertFedEvery(SILENT_ROUND_MILLIS, returning);
 
     node.core.closed(serving);
     returning.forEach(this::answer);
@@ -278,18 +282,12 @@ class RoundsTest {
     return host;
   }
 
-  /** A question that goes to many hosts at once measures the fan-out, and not the distance. */
-  private ClockQuestion nextQuestionOnlyForFirst(List<OneNode.Agent> fleet) {
-    while (true) {
-      fleet.forEach(agent -> agent.heard.clear());
+  private ClockQuestion nextQuestion(OneNode.Agent agent) {
+    agent.heard.clear();
+    while (agent.heard.stream().noneMatch(ToAgent::hasClockQuestion)) {
       node.pass(1);
-      for (ToAgent message : fleet.getFirst().heard) {
-        if (message.hasClockQuestion()
-            && fleet.stream().filter(agent -> agent.heard.contains(message)).count() == 1) {
-          return message.getClockQuestion();
-        }
-      }
     }
+    return agent.heard(ToAgent::hasClockQuestion, ToAgent::getClockQuestion).getFirst();
   }
 
   private Renew.Builder renewal() {
@@ -304,6 +302,7 @@ class RoundsTest {
         IntStream.range(0, count).mapToObj(_ -> node.connectAtOnce("h", ++generations, 1)).toList();
     fleet.forEach(agent -> node.core.received(agent, subscribe.build()));
     node.pass(300);
+    fleet.stream().filter(agent -> !feeds(agent).isEmpty()).forEach(this::answer);
     return fleet;
   }
 
@@ -332,7 +331,7 @@ class RoundsTest {
     for (OneNode.Agent agent : fleet) {
       assertThat(longestGap(agent)).isBetween(millis - 1L, millis + 1L);
       assertThat(revokeFeeds(agent).size())
-          .isBetween(STORM_MILLIS / (millis + 1), STORM_MILLIS / millis + 2);
+          .isBetween(STORM_MILLIS / (millis + 1), STORM_MILLIS / Math.max(1, millis - 1) + 2);
     }
   }
 

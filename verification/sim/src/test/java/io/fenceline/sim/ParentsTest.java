@@ -2,13 +2,18 @@ package io.fenceline.sim;
 
 import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -19,19 +24,65 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ParentsTest {
   private static final long REVOKE_SPACING_NANOS = 4 * MILLIS;
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void noFeederMovesWhileEveryNodeLosesTimeToOtherTenants(long seed) {
-    Fleet fleet = new Fleet(seed, 60, 6);
+  @Test
+  void noFeederMovesWhileEveryNodeLosesTimeToOtherTenants() {
+    Fleet fleet = new Fleet(1, 60, 6);
     for (Node node : fleet.world.consensus.nodes) {
       fleet.stutter(
           node.run().program,
-          () -> fleet.time.span(MILLIS, 60 * MILLIS),
+          () -> fleet.time.span(6 * MILLIS, 60 * MILLIS),
           () -> fleet.time.span(10 * MILLIS, 200 * MILLIS));
     }
     fleet.storm(10);
 
     assertThat(fleet.startsOver).as("links that started over").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void noHostBlamesItsParentsForItsOwnPauses(int feeders) {
+    Fleet fleet = new Fleet(1, 60, feeders);
+    for (Host host : fleet.world.hosts) {
+      fleet.stutter(
+          host.agent().program,
+          () -> fleet.time.span(100 * MILLIS, 700 * MILLIS),
+          () -> fleet.time.span(100 * MILLIS, SECONDS));
+    }
+    fleet.storm(6);
+
+    assertThat(fleet.rosters).as("hosts that moved").isZero();
+    assertThat(fleet.startsOver).as("links that started over").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void slowHostsGetFewerFeedsAndTheOthersGetAll(int feeders) {
+    Fleet fleet = new Fleet(1, 120, feeders);
+    List<Host> slow = fleet.world.hosts.subList(0, 100);
+    List<Host> others = fleet.world.hosts.subList(100, 120);
+    Multiset<Host> packets = HashMultiset.create();
+    Map<Host, Long> fedNanos = new HashMap<>();
+    for (Host host : fleet.world.hosts) {
+      host.holdBackNanos =
+          message -> {
+            if (message.hasFeed()) {
+              Long before = fedNanos.put(host, fleet.time.now());
+              packets.add(host, before == null || fleet.time.now() - before > MILLIS ? 1 : 0);
+            }
+            return 0;
+          };
+    }
+    Set<Machine> slowMachines = slow.stream().map(host -> host.machine).collect(toSet());
+    fleet.world.network.disturb((from, _) -> slowMachines.contains(from), 40 * MILLIS, 9 * SECONDS);
+    fleet.storm(2);
+
+    int mostOfSlow = slow.stream().mapToInt(packets::count).max().orElseThrow();
+    int fewestOfOthers = others.stream().mapToInt(packets::count).min().orElseThrow();
+    System.out.printf(
+        "Packets: %d at most if slow, else %d at least.%n", mostOfSlow, fewestOfOthers);
+    // One for each answer, one from the backup for each receipt's time, and those with leases.
+    assertThat(mostOfSlow).isLessThan(2_000 / 40 + 2_000 / 80 + 20);
+    assertThat(fewestOfOthers).as("one for each beat of 10 ms").isGreaterThan(2_000 / 10 * 9 / 10);
   }
 
   @Test

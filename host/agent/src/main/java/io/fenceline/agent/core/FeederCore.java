@@ -6,11 +6,13 @@ import static io.fenceline.agent.core.Times.MILLIS;
 import io.fenceline.base.Clock;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.AgentLinkTimings;
+import io.fenceline.protocol.FeedWindow;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.HostTerms;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,16 @@ public final class FeederCore {
     @Nullable Uplink uplink;
     int number;
     boolean owesReport;
+    FeedWindow window = new FeedWindow();
+
+    /** Whether the message in hand has a feed for it. */
+    boolean isFed;
+
+    /** Feeds that wait for its window, and whatever came with them. */
+    final List<byte[]> held = new ArrayList<>();
+
+    /** The position that they bring. */
+    long heldThrough;
 
     Link(Child child, HostTerms terms) {
       this.child = child;
@@ -138,7 +150,7 @@ public final class FeederCore {
     // On a slow link, a heartbeat can be far behind a catch-up.
     nodes.heard(node, clock.bootNanos());
     if (message.hasChildren()) {
-      uplinks.get(node).deliver(message.getChildren());
+      uplinks.get(node).deliver(message.getChildren(), clock.bootNanos());
     } else if (message.hasNodeState()) {
       nodes.introduced(node, message.getNodeState(), nodes.primaryState().getPosition());
       stateChanged = true;
@@ -168,7 +180,7 @@ public final class FeederCore {
     if (stateChanged || now >= choresAtNanos) {
       stateChanged = false;
       choresAtNanos = now + CHORES_NANOS;
-      nodes.choose(now, nodes.primaryState().getPosition());
+      nodes.chooseForFeeder(now);
       nodes.chooseBackup(now);
       links.values().forEach(link -> place(link, now));
       keepAlive(now);

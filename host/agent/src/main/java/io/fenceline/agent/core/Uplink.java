@@ -5,16 +5,23 @@ import static io.fenceline.agent.core.Times.NEVER;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.core.FeederCore.Link;
+import io.fenceline.protocol.FeedWindow;
+import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.KeptFrames;
 import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.FromChild;
 import io.fenceline.protocol.pb.FromChildren;
+import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.ToChildren;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 
 /** A feeder's end of its connection to one node: it fans frames out, and gathers the answers. */
 final class Uplink {
@@ -27,6 +34,7 @@ final class Uplink {
   private final Outbox outbox;
   private final Map<Integer, Link> children = new LinkedHashMap<>();
   private final SequencedMap<Long, byte[]> keptByName = new LinkedHashMap<>();
+  private final SequencedSet<Link> holding = new LinkedHashSet<>();
   private ReportSummary clean = new ReportSummary();
   private KeptFrames kept = new KeptFrames();
   private int lastNumber;
@@ -56,6 +64,10 @@ final class Uplink {
   private void detach(Link link) {
     setOwing(link, false);
     children.remove(link.number);
+    holding.remove(link);
+    link.held.clear();
+    link.heldThrough = 0;
+    link.window = new FeedWindow();
     link.uplink = null;
   }
 
@@ -79,6 +91,8 @@ final class Uplink {
     boolean completes = message.hasReport() && link.owesReport && owing == 1;
     if (message.hasReport()) {
       setOwing(link, false);
+      link.window.answered(message.getReport().getThrough());
+      releaseIfOpen(link, nowNanos);
     }
     // A clock's answer is worth less for every moment that it waits.
     if (completes || message.hasClockAnswer()) {
@@ -110,6 +124,13 @@ final class Uplink {
     if (nowNanos >= dueNanos) {
       send();
     }
+    while (!holding.isEmpty()) {
+      long closedNanos = holding.getFirst().window.nanosUntilOpen(nowNanos);
+      if (closedNanos > 0) {
+        return Math.min(dueNanos, nowNanos + closedNanos);
+      }
+      release(holding.getFirst(), nowNanos);
+    }
     return dueNanos;
   }
 
@@ -129,11 +150,20 @@ final class Uplink {
     dueNanos = NEVER;
   }
 
-  void deliver(ToChildren message) {
+  void deliver(ToChildren message, long nowNanos) {
     List<byte[]> frames = message.getFramesList().stream().map(ByteString::toByteArray).toList();
     for (byte[] frame : frames) {
       if (KeptFrames.isKept(frame.length)) {
         keptByName.put(kept.add(frame.length), frame);
+      }
+    }
+    Map<Long, Long> throughs = new HashMap<>();
+    List<Link> fed = new ArrayList<>(message.getAnsweringCount());
+    for (int i = 0; i < message.getAnsweringCount(); i++) {
+      Link link = children.get(message.getAnswering(i));
+      if (link != null) {
+        link.isFed = true;
+        fed.add(link);
       }
     }
     for (int i = 0; i < message.getChildrenCount(); i++) {
@@ -142,22 +172,49 @@ final class Uplink {
       byte[] frame = pick >= 0 ? frames.get((int) pick) : keptByName.get(-1 - pick);
       if (frame == null) {
         throw new IllegalStateException("the node named a frame that this feeder does not have");
+      } else if (link != null && frame.length > 0 && link.isFed) {
+        link.held.add(frame);
+        link.heldThrough =
+            Math.max(link.heldThrough, throughs.computeIfAbsent(pick, _ -> through(frame)));
+        holding.add(link);
       } else if (link != null && frame.length > 0) {
+        release(link, nowNanos);
         link.child.send(frame);
       } else if (link != null) {
+        release(link, nowNanos);
         detach(link);
         link.hello = null;
         link.child.close();
       }
     }
-    for (int i = 0; i < message.getAnsweringCount(); i++) {
-      Link link = children.get(message.getAnswering(i));
-      if (link != null) {
-        setOwing(link, true);
-      }
+    for (Link link : fed) {
+      link.isFed = false;
+      releaseIfOpen(link, nowNanos);
     }
     while (!keptByName.isEmpty() && !kept.has(keptByName.firstEntry().getKey())) {
       keptByName.pollFirstEntry();
+    }
+  }
+
+  /** Zero unless the frame is a feed. */
+  private static long through(byte[] frame) {
+    return Framing.unframe(frame, ToAgent.parser()).getLast().getFeed().getThrough();
+  }
+
+  private void releaseIfOpen(Link link, long nowNanos) {
+    if (children.size() <= FeedWindow.FEW_HOSTS || link.window.nanosUntilOpen(nowNanos) <= 0) {
+      release(link, nowNanos);
+    }
+  }
+
+  /** A feeder stands near its hosts, so it allows for no distance. */
+  private void release(Link link, long nowNanos) {
+    if (holding.remove(link)) {
+      link.held.forEach(link.child::send);
+      link.held.clear();
+      link.window.sent(link.heldThrough, 0, nowNanos);
+      link.heldThrough = 0;
+      setOwing(link, true);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.log.feed;
 
 import static com.google.common.base.Verify.verify;
 
+import io.fenceline.log.feed.Subscriber.Extent;
 import io.fenceline.log.ledger.Ledger;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,9 +13,10 @@ import java.util.function.BiConsumer;
  * Brings each subscriber's table up to the ledger.
  *
  * <p>A receipt waits for every host, so one stalled path would hold them all. Each host therefore
- * has two parents, on different paths. The primary feeds it as often as {@link Rounds} allows. The
- * backup joins in while receipts are {@link Overdue}, at a fixed and much lower rate, so lateness
- * cannot feed on itself. Nothing has to notice which host is late.
+ * has two parents, on different paths. The primary begins a round with each change of the ledger.
+ * The backup begins one only when a revoke is {@link Overdue}, and that sends all later ones too.
+ * So its rounds are further apart than a receipt usually takes, and lateness cannot feed on itself.
+ * Nothing has to notice which host is late.
  *
  * <p>Nothing is queued for a slow subscriber: it keeps a cursor. Invariant: a subscriber is in at
  * most one of {@link #unchecked}, {@link #transfers} and a {@link FeedGroup}, and is sent nothing
@@ -27,18 +29,17 @@ public final class Feeds {
   private final Transfers transfers;
   private final Rounds primaries;
   private final Rounds backups;
-  private final Rounds returning;
   private final Overdue overdue;
+  private Extent begun = new Extent(-1, -1, -1);
   private long steppedNanos;
 
   Feeds(Ledger ledger, BiConsumer<AgentConnection, String> otherHistory, long nowNanos) {
     this.ledger = ledger;
     this.otherHistory = otherHistory;
     steppedNanos = nowNanos;
-    transfers = new Transfers(ledger, this::addReturning, nowNanos);
-    primaries = new Rounds(ledger, Rounds.Price.FULL_PACE, this::fellBehind, nowNanos);
-    backups = new Rounds(ledger, Rounds.Price.SPARE, this::fellBehind, nowNanos);
-    returning = new Rounds(ledger, Rounds.Price.SPARE, this::fellBehind, nowNanos);
+    transfers = new Transfers(ledger, this::addLive, nowNanos);
+    primaries = new Rounds(ledger, this::fellBehind, nowNanos);
+    backups = new Rounds(ledger, this::fellBehind, nowNanos);
     overdue = new Overdue(ledger.firstOpen() - 1);
   }
 
@@ -49,12 +50,6 @@ public final class Feeds {
     } else {
       transfers.add(subscriber, steppedNanos);
     }
-  }
-
-  /** Until it has answered, it goes at the backups' pace, and so delays no host that is serving. */
-  private void addReturning(Subscriber subscriber) {
-    subscriber.returning = true;
-    addLive(subscriber);
   }
 
   void subscribe(Subscriber subscriber) {
@@ -68,7 +63,7 @@ public final class Feeds {
   }
 
   private Rounds roundsOf(Subscriber subscriber) {
-    return subscriber.isBackup() ? backups : subscriber.returning ? returning : primaries;
+    return subscriber.isBackup() ? backups : primaries;
   }
 
   void unsubscribe(Subscriber subscriber) {
@@ -81,24 +76,19 @@ public final class Feeds {
   /** Its agent asks for a lease, which it does only once it has caught up. */
   void renewing(Subscriber subscriber) {
     transfers.confirm(subscriber);
-    heardFrom(subscriber);
   }
 
   /** Returns whether it is news that no round of this node's waits for. */
   boolean reported(Subscriber subscriber, long through) {
     boolean news = through > subscriber.reportedThrough;
-    boolean inRound = roundsOf(subscriber) == primaries;
-    heardFrom(subscriber);
-    boolean awaited = subscriber.group != null && subscriber.group.reported(subscriber, through);
-    return news && !(awaited && inRound);
-  }
-
-  private void heardFrom(Subscriber subscriber) {
-    if (subscriber.group != null && subscriber.returning) {
-      returning.remove(subscriber);
-      subscriber.returning = false;
-      addLive(subscriber);
+    boolean awaited = !subscriber.silent && through > primaries.answeredThrough();
+    subscriber.reportedThrough = Math.max(subscriber.reportedThrough, through);
+    subscriber.silent &= !news;
+    if (subscriber.group == null) {
+      return news;
     }
+    roundsOf(subscriber).reported(subscriber.group, through, steppedNanos);
+    return news && (subscriber.isBackup() || !awaited);
   }
 
   /**
@@ -122,17 +112,17 @@ public final class Feeds {
     subscriber.hold(frame);
     if (subscriber.position() >= ledger.position()
         || subscriber.group == null
-        || roundsOf(subscriber) != primaries) {
+        || subscriber.isBackup()) {
       subscriber.flush();
     }
   }
 
   /** Zero or less if a round is due. */
   public long nanosUntilDue(long nowNanos) {
-    long untilBackups = Math.max(overdue.nanosUntil(nowNanos), backups.nanosUntilDue(nowNanos));
+    long untilRound = Extent.of(ledger).equals(begun) ? overdue.nanosUntil(nowNanos) : 0;
     return Math.min(
-        Math.min(primaries.nanosUntilDue(nowNanos), untilBackups),
-        Math.min(returning.nanosUntilDue(nowNanos), transfers.nanosUntilDue(nowNanos)));
+        Math.min(primaries.nanosUntilDue(nowNanos), backups.nanosUntilDue(nowNanos)),
+        Math.min(untilRound, transfers.nanosUntilDue(nowNanos)));
   }
 
   public void step(long nowNanos) {
@@ -141,12 +131,18 @@ public final class Feeds {
       List.copyOf(unchecked).forEach(this::check);
     }
     transfers.round(nowNanos);
-    primaries.step(nowNanos);
-    returning.step(nowNanos);
-    overdue.applied(ledger.position(), nowNanos);
-    if (overdue.nanosUntil(nowNanos) <= 0) {
-      backups.step(nowNanos);
+    Extent whole = Extent.of(ledger);
+    if (!whole.equals(begun)) {
+      begun = whole;
+      primaries.begin(nowNanos);
+      overdue.applied(whole.position(), nowNanos);
     }
+    primaries.step(nowNanos);
+    if (overdue.nanosUntil(nowNanos) <= 0) {
+      overdue.sent();
+      backups.begin(nowNanos);
+    }
+    backups.step(nowNanos);
   }
 
   /** A subscriber from beyond this node's position stays unchecked until the node gets there. */

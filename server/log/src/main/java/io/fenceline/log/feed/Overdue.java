@@ -8,7 +8,8 @@ import java.util.Deque;
 
 /**
  * Says when receipts have been open for longer than usual, as this node sees them. A revoke that is
- * open while a later one is sealed does not count: it waits for an effect, and not for a feed.
+ * open while a later one is sealed does not count: it waits for an effect, and not for a feed. Nor
+ * does one that the backups have sent already.
  */
 final class Overdue {
   private static final long FIRST_GUESS_NANOS = MILLISECONDS.toNanos(10);
@@ -17,6 +18,7 @@ final class Overdue {
   private record Applied(long through, long nanos) {}
 
   private final Deque<Applied> unsealed = new ArrayDeque<>();
+  private final Deque<Applied> unsent = new ArrayDeque<>();
   private final RunningMedian usual = new RunningMedian(FIRST_GUESS_NANOS);
   private long applied;
 
@@ -28,6 +30,7 @@ final class Overdue {
     if (position > applied) {
       applied = position;
       unsealed.addLast(new Applied(position, nowNanos));
+      unsent.addLast(unsealed.getLast());
     }
   }
 
@@ -37,16 +40,22 @@ final class Overdue {
     while (!unsealed.isEmpty() && unsealed.getFirst().through() <= position) {
       newest = unsealed.removeFirst();
     }
+    while (unsent.size() > unsealed.size()) {
+      unsent.removeFirst();
+    }
     if (newest != null) {
       usual.add(nowNanos - newest.nanos());
     }
   }
 
+  /** The backups send everything that has been applied. */
+  void sent() {
+    unsent.clear();
+  }
+
   /** Zero or less if they are overdue. */
   long nanosUntil(long nowNanos) {
     long patienceNanos = Math.min(usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS);
-    return unsealed.isEmpty()
-        ? Long.MAX_VALUE
-        : unsealed.getFirst().nanos() + patienceNanos - nowNanos;
+    return unsent.isEmpty() ? Long.MAX_VALUE : unsent.getFirst().nanos() + patienceNanos - nowNanos;
   }
 }

@@ -1,47 +1,37 @@
 package io.fenceline.log.feed;
 
+import static com.google.common.base.Verify.verify;
+
 import io.fenceline.log.feed.Subscriber.Extent;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.FeedWindow;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.ToAgent;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Sends the live feed to some subscribers, as fast as they answer, up to a fixed limit.
+ * Sends the live feed to some subscribers, each as fast as it answers.
  *
  * <p>Every revoke must reach every host, and a packet costs the same whether it holds one revoke or
- * a thousand. So feeds are cumulative, and groups take turns, round robin. After a round, the node
- * rests for a fixed price for each feed that it sent, and the {@link FeedGroup} waits for answers.
- * A lone revoke goes out at once. In a storm a host gets several at a time.
+ * a thousand. So feeds are cumulative: a round sends each connection everything after its position,
+ * as soon as its {@link FeedWindow} is open.
+ *
+ * <p>Invariant: each group is either {@link #served} or {@link #queued}.
  */
 final class Rounds {
-  /** What one feed adds to the rest after its round, and to the longest wait for answers. */
-  record Price(long restNanos, long waitNanos) {
-    /** The least that a feed and its report cost a node, across its network threads. */
-    static final Price FULL_PACE = new Price(10_000, 640_000);
-
-    /** So slow that it cannot fill a link that the other feeds are already late on. */
-    static final Price SPARE = new Price(640_000, 8 * 640_000);
-  }
-
   /** A longer burst would be partly dropped by the network, and would delay Raft's packets. */
   private static final int PACKETS_AT_ONCE = 100;
 
-  /**
-   * Hosts behind a feeder share a packet, but the leader still reads a report from each. At this
-   * share of the price, it gets at most 200,000 a second from each follower, whatever the fleet.
-   */
-  private static final int CHEAPER_BEHIND_FEEDER = 2;
-
-  /** No further group is fed in a step that has earned this much rest. */
-  private static final long LONGEST_REST_NANOS = 5_000_000;
+  private static final long BETWEEN_BURSTS_NANOS = 1_000_000;
 
   /** 500 MB a second, so that a large batch leaves the network room for Raft. */
   private static final long NANOS_PER_BYTE = 2;
@@ -54,122 +44,160 @@ final class Rounds {
   private record Batch(byte[] frame, Extent end) {}
 
   private final Ledger ledger;
-  private final Price price;
   private final Consumer<Subscriber> tooFarBehind;
-  private final Deque<FeedGroup> groups = new ArrayDeque<>();
+  private final Map<AgentConnection, FeedGroup> groups = new HashMap<>();
+  private final Set<FeedGroup> served = new LinkedHashSet<>();
+  private final NavigableSet<FeedGroup> queued = new TreeSet<>();
+  private final Answers answers = new Answers();
   private final Map<Long, Batch> encoded = new HashMap<>();
+  private final List<Subscriber> behind = new ArrayList<>();
+  private int subscribers;
+  private long turns;
   private long readyNanos;
 
-  Rounds(Ledger ledger, Price price, Consumer<Subscriber> tooFarBehind, long nowNanos) {
+  Rounds(Ledger ledger, Consumer<Subscriber> tooFarBehind, long nowNanos) {
     this.ledger = ledger;
-    this.price = price;
     this.tooFarBehind = tooFarBehind;
     readyNanos = nowNanos;
   }
 
   void add(Subscriber subscriber, long nowNanos) {
+    verify(subscriber.group == null, "a subscriber is fed twice");
     FeederLink feeder = subscriber.feeder();
-    for (FeedGroup group : groups) {
-      if (group.feeder == feeder && (feeder != null || group.members.size() < PACKETS_AT_ONCE)) {
-        group.add(subscriber);
-        return;
-      }
+    FeedGroup group =
+        groups.computeIfAbsent(
+            feeder == null ? subscriber.link() : feeder.connection(), FeedGroup::new);
+    subscriber.group = group;
+    group.members.add(subscriber);
+    subscribers++;
+    if (served.remove(group) || group.members.size() == 1) {
+      queue(group, nowNanos);
     }
-    groups.addLast(new FeedGroup(feeder, nowNanos));
-    groups.getLast().add(subscriber);
   }
 
   void remove(Subscriber subscriber) {
     FeedGroup group = subscriber.group;
     if (group != null) {
-      group.remove(subscriber);
+      subscriber.group = null;
+      group.members.remove(subscriber);
+      subscribers--;
       if (group.members.isEmpty()) {
-        groups.remove(group);
+        groups.remove(group.connection);
+        verify(served.remove(group) || queued.remove(group), "a group was in no round");
       }
     }
-  }
-
-  /** Every host but the silent has answered the rounds up to here. */
-  long answeredThrough() {
-    long through = ledger.position();
-    for (FeedGroup group : groups) {
-      through = Math.min(through, group.answeredThrough());
-    }
-    return through;
   }
 
   boolean isEmpty() {
     return groups.isEmpty();
   }
 
-  /** Zero or less if a round is due. */
-  long nanosUntilDue(long nowNanos) {
-    Extent whole = Extent.of(ledger);
-    long until = Long.MAX_VALUE;
-    for (FeedGroup group : groups) {
-      until =
-          whole.equals(group.served)
-              ? until
-              : Math.min(until, group.nanosUntilReady(whole, nowNanos));
+  /** Takes a member's report, which may open its window. */
+  void reported(FeedGroup group, long through, long nowNanos) {
+    if (group.window.answered(through) && group.dueNanos - nowNanos > 0 && queued.remove(group)) {
+      queue(group, nowNanos);
     }
-    return Math.max(until, readyNanos - nowNanos);
+  }
+
+  /** Every host but the silent has answered the rounds up to here. */
+  long answeredThrough() {
+    return answers.through();
+  }
+
+  /** Begins a round, for the ledger as it will be when each connection's turn comes. */
+  void begin(long nowNanos) {
+    answers.begin(ledger.position(), nowNanos);
+    served.forEach(group -> queue(group, nowNanos));
+    served.clear();
+  }
+
+  private void queue(FeedGroup group, long dueNanos) {
+    group.dueNanos = dueNanos;
+    group.turn = ++turns;
+    queued.add(group);
+  }
+
+  /** Zero or less if a feed is due. */
+  long nanosUntilDue(long nowNanos) {
+    return queued.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.max(queued.first().dueNanos - nowNanos, readyNanos - nowNanos);
   }
 
   void step(long nowNanos) {
-    if (nanosUntilDue(nowNanos) > 0) {
-      return;
+    if (nanosUntilDue(nowNanos) <= 0) {
+      sendBurst(nowNanos);
     }
-    Extent whole = Extent.of(ledger);
-    List<Subscriber> behind = new ArrayList<>();
-    long costNanos = 0;
-    int packets = 0;
-    for (int left = groups.size();
-        left > 0 && packets < PACKETS_AT_ONCE / 2 && costNanos < LONGEST_REST_NANOS;
-        left--) {
-      FeedGroup group = groups.removeFirst();
-      groups.addLast(group);
-      if (!whole.equals(group.served) && group.nanosUntilReady(whole, nowNanos) <= 0) {
-        packets += group.feeder == null ? group.members.size() : 1;
-        costNanos += round(group, whole, behind, nowNanos);
-      }
-    }
-    readyNanos = nowNanos + costNanos;
-    encoded.clear();
-    behind.forEach(this::remove);
-    behind.forEach(tooFarBehind);
+    answers.settle(isAnyDue(nowNanos), nowNanos);
   }
 
-  /** Returns how long the node must rest for it. */
-  private long round(FeedGroup group, Extent whole, List<Subscriber> behind, long nowNanos) {
-    group.served = whole;
-    boolean blocked = false;
-    int feeds = 0;
+  private boolean isAnyDue(long nowNanos) {
+    return !queued.isEmpty() && queued.first().dueNanos - nowNanos <= 0;
+  }
+
+  private void sendBurst(long nowNanos) {
+    Extent whole = Extent.of(ledger);
+    long lastTurn = turns;
     long bytes = 0;
+    int packets = 0;
+    while (packets < PACKETS_AT_ONCE && isAnyDue(nowNanos) && queued.first().turn <= lastTurn) {
+      FeedGroup group = queued.removeFirst();
+      long closedNanos = group.window.nanosUntilOpen(nowNanos);
+      if (closedNanos > 0) {
+        queue(group, nowNanos + closedNanos);
+      } else {
+        long sent = feed(group, whole, nowNanos);
+        bytes += sent;
+        packets += sent > 0 ? 1 : 0;
+      }
+    }
+    readyNanos =
+        nowNanos
+            + Math.max(
+                bytes * NANOS_PER_BYTE, packets == PACKETS_AT_ONCE ? BETWEEN_BURSTS_NANOS : 0);
+    encoded.clear();
+    List<Subscriber> lost = List.copyOf(behind);
+    behind.clear();
+    lost.forEach(this::remove);
+    lost.forEach(tooFarBehind);
+  }
+
+  /** Returns the size of its longest frame, which is about that of its packet. */
+  private int feed(FeedGroup group, Extent whole, long nowNanos) {
+    long distanceNanos = group.distanceNanos();
+    boolean writable = group.connection.writable();
+    boolean hasAll = true;
+    long through = whole.position();
+    int feeds = 0;
+    int bytes = 0;
     // Every host that a receipt waits for has these, so a backup need not send them.
     long sealed = ledger.firstOpen() - 1;
     for (Subscriber subscriber : group.members) {
       long after = Math.max(subscriber.position(), subscriber.isBackup() ? sealed : 0);
       if (!ledger.recent().reaches(after)) {
         behind.add(subscriber);
-      } else if (!subscriber.link().writable()) {
-        blocked = true;
-        group.served = null;
+      } else if (!writable) {
+        hasAll = false;
       } else if (subscriber.isBackup() ? after < whole.position() : !subscriber.has(whole)) {
         Batch batch = encoded.computeIfAbsent(after, _ -> encode(after, whole));
         send(batch, subscriber);
-        group.served = batch.end.equals(whole) ? group.served : null;
+        answers.await(subscriber, distanceNanos, nowNanos);
+        hasAll &= batch.end.equals(whole);
+        through = Math.min(through, batch.end.position());
         feeds++;
-        bytes =
-            group.feeder == null ? bytes + batch.frame.length : Math.max(bytes, batch.frame.length);
+        bytes = Math.max(bytes, batch.frame.length);
       }
     }
-    group.roundStarted(
-        whole.position(),
-        blocked && feeds == 0 ? RETRY_NANOS : feeds * price.restNanos(),
-        feeds * price.waitNanos(),
-        nowNanos);
-    long restNanos = feeds * price.restNanos() / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
-    return Math.max(restNanos, bytes * NANOS_PER_BYTE);
+    // The window must not close on a newcomer's answer alone.
+    if (feeds == group.members.size() && subscribers > FeedWindow.FEW_HOSTS) {
+      group.window.sent(through, distanceNanos, nowNanos);
+    }
+    if (hasAll) {
+      served.add(group);
+    } else {
+      queue(group, nowNanos + (writable ? 0 : RETRY_NANOS));
+    }
+    return bytes;
   }
 
   private static void send(Batch batch, Subscriber subscriber) {

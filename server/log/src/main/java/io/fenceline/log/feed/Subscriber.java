@@ -33,8 +33,8 @@ final class Subscriber {
   /** Set while it takes the live feed. */
   @Nullable FeedGroup group;
 
-  /** Whether it has been sent a catch-up, and has not been heard from since. */
-  boolean returning;
+  /** Whether it has left a feed unanswered for so long that no round waits for it. */
+  boolean silent;
 
   /** The position that its agent has last shown on this link. It only paces the feed. */
   long reportedThrough;

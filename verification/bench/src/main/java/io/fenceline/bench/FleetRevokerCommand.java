@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Throwables;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
@@ -24,6 +27,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,6 +64,9 @@ final class FleetRevokerCommand implements Callable<Integer> {
 
   private final LongAdder fenced = new LongAdder();
   private final LongAdder wrongSize = new LongAdder();
+
+  /** Why revokes failed, with every number left out so that like causes count together. */
+  private final Multiset<String> failures = ConcurrentHashMultiset.create();
 
   /** One kind of wait: over the whole run, and the worst of those that fell due in each tick. */
   private record Waits(Histogram nanos, AtomicLongArray worstMillis) {
@@ -140,7 +147,8 @@ final class FleetRevokerCommand implements Callable<Integer> {
             revocation
                 .complete()
                 .thenAccept(this::check)
-                .thenRun(() -> completes.record(tick, dueNanos));
+                .thenRun(() -> completes.record(tick, dueNanos))
+.exceptionally(this::failed);
       }
       if (i % perSecond == 0) {
         load.sample();
@@ -152,6 +160,9 @@ final class FleetRevokerCommand implements Callable<Integer> {
     }
     long neverCompleted = measured - completes.nanos().getTotalCount();
     report.put("revokes", measured).put("never_completed", neverCompleted);
+    report.put("never_accepted", measured - accepts.nanos().getTotalCount());
+    ObjectNode causes = report.putObject("failures");
+    failures.forEachEntry(causes::put);
     long prompt = completes.nanos().getCountBetweenValues(0, SECONDS.toNanos(1));
     report.put("slower_than_1s_share", (double) (measured - prompt) / Math.max(1, measured));
     report.put("receipts_of_wrong_size", wrongSize.sum());
@@ -160,6 +171,12 @@ final class FleetRevokerCommand implements Callable<Integer> {
     completes.putInto(report, "complete");
     addAll(report.putArray("marked_accepted_ms"), markedAccepted);
     return neverCompleted == 0 && wrongSize.sum() == 0;
+  }
+
+  private @Nullable Void failed(Throwable failure) {
+    String cause = Throwables.getRootCause(failure).toString();
+    failures.add(cause.replaceAll("[0-9a-f-]*[0-9][0-9a-f-]*", "N"));
+    return null;
   }
 
   private int tickOf(long revoke) {

@@ -46,7 +46,12 @@ public final class FeedWindow {
 
   /** Zero or less if a feed may go now. An answer may open it sooner. */
   public long nanosUntilOpen(long nowNanos) {
-    return isOverdue(nowNanos) ? sentNanos + SILENT_NANOS - nowNanos : 0;
+    return nanosUntilOpen(SILENT_NANOS, nowNanos);
+  }
+
+  /** The same, if it opens by itself so long after the last feed. */
+  public long nanosUntilOpen(long patienceNanos, long nowNanos) {
+    return isOverdue(nowNanos) ? sentNanos + patienceNanos - nowNanos : 0;
   }
 
   private boolean isOverdue(long nowNanos) {

@@ -51,7 +51,7 @@ class FeederLinkTest extends OnOneNode {
   }
 
   @Test
-  void aFeederGetsItsNextFeedOnceAnyOfItsHostsHasAnswered() {
+  void aThousandHostsBehindFeedersGetTheNextRoundOnceNearlyAllHaveAnswered() {
     List<FakeFeeder> feeders =
         IntStream.range(0, 10).mapToObj(i -> new FakeFeeder(node, "f" + i)).toList();
     var fleet = IntStream.range(0, 1_000).mapToObj(i -> subscribe(feeders.get(i % 10), i)).toList();
@@ -64,7 +64,7 @@ class FeederLinkTest extends OnOneNode {
     assertThat(fleet).allMatch(child -> through(child) == position);
 
     var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(position));
-    IntStream.range(0, 10).forEach(i -> feeders.get(i).say(i, report));
+    IntStream.range(0, 990).forEach(i -> feeders.get(i % 10).say(i, report));
     node.pass(1);
     assertThat(fleet).allMatch(child -> through(child) == next);
   }

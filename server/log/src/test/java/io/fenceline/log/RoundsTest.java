@@ -89,7 +89,8 @@ class RoundsTest {
     List<OneNode.Agent> fleet = subscribe(hosts, backup);
     storm(fleet);
     int cycleMillis = backup ? BACKUP_ROUND_MILLIS : hosts / 100 * ROUND_MILLIS;
-    assertFedEvery(cycleMillis, fleet);
+    // A host's place among a round's bursts may change.
+    assertFedEvery(cycleMillis, backup ? hosts / 100 : 1, fleet);
 
     node.pass(2 * SILENT_ROUND_MILLIS);
     for (OneNode.Agent agent : fleet) {
@@ -104,7 +105,7 @@ class RoundsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 17, 80})
+  @ValueSource(ints = {1, 2})
   void silentHostsAreStillFedAndSlowNoOther(int silent) {
     List<OneNode.Agent> fleet = subscribe(99, false);
     storm(fleet.subList(silent, 99));
@@ -113,14 +114,42 @@ class RoundsTest {
   }
 
   @Test
-  void aSlowHostGetsEverythingInOneFeedAsSoonAsItAnswers() {
-    OneNode.Agent slow = subscribe(20, false).getFirst();
+  void manySilentHostsHoldTheRoundsUpOnlyOnce() {
+    List<OneNode.Agent> fleet = subscribe(99, false);
+    storm(fleet.subList(80, 99));
+    assertThat(longestGap(fleet.getLast())).isLessThanOrEqualTo(SILENT_ROUND_MILLIS);
+    assertThat(revokeFeeds(fleet.getLast()))
+        .hasSizeGreaterThan(STORM_MILLIS - SILENT_ROUND_MILLIS - 2);
+    assertFedEvery(SILENT_ROUND_MILLIS, fleet.subList(0, 80));
+  }
+
+  @Test
+  void theNextRoundWaitsUntilNearlyAllHaveAnswered() {
+    List<OneNode.Agent> fleet = subscribe(99, false);
     long first = revoke();
-    IntStream.range(0, 9).forEach(_ -> revoke());
+    fleet.subList(3, 99).forEach(this::answer);
+    long second = revoke();
+    assertThat(fleet).allMatch(agent -> through(agent) == first);
+
+    answer(fleet.get(2));
+    node.pass(1);
+
+    assertThat(fleet.subList(2, 99)).allMatch(agent -> through(agent) == second);
+  }
+
+  @Test
+  void aSlowHostGetsEverythingInOneFeedAsSoonAsItAnswers() {
+    List<OneNode.Agent> fleet = subscribe(20, false);
+    OneNode.Agent slow = fleet.getFirst();
+    long first = revoke();
+    for (int i = 0; i < 9; i++) {
+      fleet.subList(1, 20).forEach(this::answer);
+      revoke();
+    }
     assertThat(through(slow)).isEqualTo(first);
 
     answer(slow);
-    node.core.step();
+    node.pass(1);
 
     assertThat(feeds(slow).getLast().getAfter()).isEqualTo(first);
     assertThat(through(slow)).isEqualTo(first + 9);
@@ -328,8 +357,12 @@ class RoundsTest {
   }
 
   private static void assertFedEvery(int millis, List<OneNode.Agent> fleet) {
+    assertFedEvery(millis, 1, fleet);
+  }
+
+  private static void assertFedEvery(int millis, long slackMillis, List<OneNode.Agent> fleet) {
     for (OneNode.Agent agent : fleet) {
-      assertThat(longestGap(agent)).isBetween(millis - 1L, millis + 1L);
+      assertThat(longestGap(agent)).isBetween(millis - 1L, millis + slackMillis);
       assertThat(revokeFeeds(agent).size())
           .isBetween(STORM_MILLIS / (millis + 1), STORM_MILLIS / Math.max(1, millis - 1) + 2);
     }

@@ -56,10 +56,10 @@ class ParentsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
-  void slowHostsGetFewerFeedsAndTheOthersGetAll(int feeders) {
+  void aFewSlowHostsGetFewerFeedsAndTheOthersGetAll(int feeders) {
     Fleet fleet = new Fleet(1, 120, feeders);
-    List<Host> slow = fleet.world.hosts.subList(0, 100);
-    List<Host> others = fleet.world.hosts.subList(100, 120);
+    List<Host> slow = fleet.world.hosts.subList(0, 2);
+    List<Host> others = fleet.world.hosts.subList(2, 120);
     Multiset<Host> packets = HashMultiset.create();
     Map<Host, Long> fedNanos = new HashMap<>();
     for (Host host : fleet.world.hosts) {

@@ -1,14 +1,13 @@
 package io.fenceline.log.feed;
 
-import io.fenceline.protocol.FeedWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
 /**
- * Follows which rounds the hosts have answered, so that their reports go to the leader together. It
- * only times messages, and no receipt rests on it. Each feed costs it a constant amount of work.
+ * Follows which rounds the hosts have answered. That clocks the next round, and lets their reports
+ * go to the leader together. It only times messages, and no receipt rests on it.
  */
 final class Answers {
   /** Whoever has been sent a position, and is not known to have answered. */
@@ -21,10 +20,17 @@ final class Answers {
       this.position = position;
       silentAtNanos = nowNanos;
     }
+
+    boolean awaits(Subscriber host) {
+      return host.group != null
+          && !host.silent
+          && host.reportedThrough < Math.min(position, host.position());
+    }
   }
 
   private final Deque<Round> rounds = new ArrayDeque<>();
   private long through;
+  private long nearlyThrough;
 
   /** The ledger has reached a position, and the feeds that follow bring it. */
   void begin(long position, long nowNanos) {
@@ -33,12 +39,11 @@ final class Answers {
     }
   }
 
-  /** A subscriber has been sent the newest round. */
-  void await(Subscriber subscriber, long distanceNanos, long nowNanos) {
+  /** A subscriber has been sent the newest round, and counts as silent after so long. */
+  void await(Subscriber subscriber, long waitNanos, long nowNanos) {
     if (!rounds.isEmpty() && !subscriber.silent) {
       Round newest = rounds.getLast();
       newest.awaited.add(subscriber);
-      long waitNanos = distanceNanos + FeedWindow.SILENT_NANOS;
       newest.silentAtNanos = nowNanos + Math.max(waitNanos, newest.silentAtNanos - nowNanos);
     }
   }
@@ -46,31 +51,48 @@ final class Answers {
   /**
    * Lets go of the rounds that are over.
    *
+   * @param few so many may be missing from a round that is nearly answered
    * @param sending whether some links still await their turn in the newest one
    */
-  void settle(boolean sending, long nowNanos) {
-    while (rounds.size() > (sending ? 1 : 0) && isOver(rounds.getFirst(), nowNanos)) {
+  void settle(int few, boolean sending, long nowNanos) {
+    for (Round round : rounds) {
+      if ((sending && round.position == rounds.getLast().position)
+          || !isAnsweredBut(few, round, nowNanos)) {
+        break;
+      }
+      nearlyThrough = round.position;
+    }
+    while (!rounds.isEmpty()
+        && rounds.getFirst().position <= nearlyThrough
+        && isAnsweredBut(0, rounds.getFirst(), nowNanos)) {
       through = rounds.removeFirst().position;
     }
   }
 
-  private static boolean isOver(Round round, long nowNanos) {
-    for (; !round.awaited.isEmpty(); round.awaited.removeLast()) {
-      Subscriber last = round.awaited.getLast();
-      if (last.group != null
-          && !last.silent
-          && last.reportedThrough < Math.min(round.position, last.position())) {
-        if (nowNanos - round.silentAtNanos < 0) {
-          return false;
-        }
-        last.silent = true;
+  /** Takes time for those that have answered since the last call, and for a few more. */
+  private static boolean isAnsweredBut(int few, Round round, long nowNanos) {
+    List<Subscriber> awaited = round.awaited;
+    int missing = 0;
+    while (missing < awaited.size() && missing <= few) {
+      Subscriber host = awaited.get(missing);
+      host.silent |= round.awaits(host) && nowNanos - round.silentAtNanos >= 0;
+      if (round.awaits(host)) {
+        missing++;
+      } else {
+        awaited.set(missing, awaited.getLast());
+        awaited.removeLast();
       }
     }
-    return true;
+    return missing <= few;
   }
 
   /** Every host but the silent has answered the rounds up to here. */
   long through() {
     return through;
+  }
+
+  /** The same, but for a few more. */
+  long nearlyThrough() {
+    return nearlyThrough;
   }
 }

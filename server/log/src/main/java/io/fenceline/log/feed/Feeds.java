@@ -13,10 +13,10 @@ import java.util.function.BiConsumer;
  * Brings each subscriber's table up to the ledger.
  *
  * <p>A receipt waits for every host, so one stalled path would hold them all. Each host therefore
- * has two parents, on different paths. The primary begins a round with each change of the ledger.
- * The backup begins one only when a revoke is {@link Overdue}, and that sends all later ones too.
- * So its rounds are further apart than a receipt usually takes, and lateness cannot feed on itself.
- * Nothing has to notice which host is late.
+ * has two parents, on different paths. The primary begins a round when the ledger has changed and
+ * the last round has been answered. The backup begins one only when a revoke is {@link Overdue},
+ * and that sends all later ones too. So its rounds are further apart than a receipt usually takes,
+ * and lateness cannot feed on itself. Nothing has to notice which host is late.
  *
  * <p>Nothing is queued for a slow subscriber: it keeps a cursor. Invariant: a subscriber is in at
  * most one of {@link #unchecked}, {@link #transfers} and a {@link FeedGroup}, and is sent nothing
@@ -37,7 +37,7 @@ public final class Feeds {
     this.ledger = ledger;
     this.otherHistory = otherHistory;
     steppedNanos = nowNanos;
-    transfers = new Transfers(ledger, this::addLive, nowNanos);
+    transfers = new Transfers(ledger, this::addReturning, nowNanos);
     primaries = new Rounds(ledger, this::fellBehind, nowNanos);
     backups = new Rounds(ledger, this::fellBehind, nowNanos);
     overdue = new Overdue(ledger.firstOpen() - 1);
@@ -50,6 +50,12 @@ public final class Feeds {
     } else {
       transfers.add(subscriber, steppedNanos);
     }
+  }
+
+  /** No round waits for it until it has answered, so it delays no host that is serving. */
+  private void addReturning(Subscriber subscriber) {
+    subscriber.silent = true;
+    addLive(subscriber);
   }
 
   void subscribe(Subscriber subscriber) {
@@ -119,7 +125,9 @@ public final class Feeds {
 
   /** Zero or less if a round is due. */
   public long nanosUntilDue(long nowNanos) {
-    long untilRound = Extent.of(ledger).equals(begun) ? overdue.nanosUntil(nowNanos) : 0;
+    long untilPrimaries =
+        Extent.of(ledger).equals(begun) ? Long.MAX_VALUE : primaries.nanosUntilOpen(nowNanos);
+    long untilRound = Math.min(untilPrimaries, overdue.nanosUntil(nowNanos));
     return Math.min(
         Math.min(primaries.nanosUntilDue(nowNanos), backups.nanosUntilDue(nowNanos)),
         Math.min(untilRound, transfers.nanosUntilDue(nowNanos)));
@@ -131,16 +139,17 @@ public final class Feeds {
       List.copyOf(unchecked).forEach(this::check);
     }
     transfers.round(nowNanos);
-    Extent whole = Extent.of(ledger);
-    if (!whole.equals(begun)) {
-      begun = whole;
-      primaries.begin(nowNanos);
-      overdue.applied(whole.position(), nowNanos);
-    }
     primaries.step(nowNanos);
+    Extent whole = Extent.of(ledger);
+    if (!whole.equals(begun) && primaries.nanosUntilOpen(nowNanos) <= 0) {
+      begun = whole;
+      primaries.begin(overdue.usualNanos(), nowNanos);
+      primaries.step(nowNanos);
+    }
+    overdue.applied(whole.position(), nowNanos);
     if (overdue.nanosUntil(nowNanos) <= 0) {
       overdue.sent();
-      backups.begin(nowNanos);
+      backups.begin(overdue.usualNanos(), nowNanos);
     }
     backups.step(nowNanos);
   }

@@ -48,6 +48,10 @@ final class Overdue {
     }
   }
 
+  long usualNanos() {
+    return usual.nanos();
+  }
+
   /** The backups send everything that has been applied. */
   void sent() {
     unsent.clear();

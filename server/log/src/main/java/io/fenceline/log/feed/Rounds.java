@@ -25,6 +25,9 @@ import java.util.function.Consumer;
  * a thousand. So feeds are cumulative: a round sends each connection everything after its position,
  * as soon as its {@link FeedWindow} is open.
  *
+ * <p>A receipt waits for the last host, so feeding the others more often would only take time from
+ * it. The rounds therefore have a window too, which opens once nearly all hosts have answered.
+ *
  * <p>Invariant: each group is either {@link #served} or {@link #queued}.
  */
 final class Rounds {
@@ -39,6 +42,12 @@ final class Rounds {
   /** When a link that is backed up is looked at again. */
   private static final long RETRY_NANOS = 2_000_000;
 
+  /** A round does not wait for two stragglers, and one more among each so many hosts. */
+  private static final int HOSTS_PER_STRAGGLER = 100;
+
+  /** Heartbeats and leases wait for the next round, and this is well within their slack. */
+  private static final long LONGEST_PATIENCE_NANOS = 2 * FeedWindow.SILENT_NANOS;
+
   /** A run of revokes, encoded once for all the subscribers that are at its start. */
   @SuppressWarnings("ArrayRecordComponent") // Feeders are sent each array once, by identity.
   private record Batch(byte[] frame, Extent end) {}
@@ -51,6 +60,9 @@ final class Rounds {
   private final Answers answers = new Answers();
   private final Map<Long, Batch> encoded = new HashMap<>();
   private final List<Subscriber> behind = new ArrayList<>();
+  private final FeedWindow window = new FeedWindow();
+  private long patienceNanos = FeedWindow.SILENT_NANOS;
+  private long farthestNanos;
   private int subscribers;
   private long turns;
   private long readyNanos;
@@ -104,8 +116,22 @@ final class Rounds {
     return answers.through();
   }
 
-  /** Begins a round, for the ledger as it will be when each connection's turn comes. */
-  void begin(long nowNanos) {
+  /** Zero or less if the next round need not wait for answers. */
+  long nanosUntilOpen(long nowNanos) {
+    return window.nanosUntilOpen(patienceNanos, nowNanos);
+  }
+
+  /**
+   * Begins a round, for the ledger as it will be when each connection's turn comes.
+   *
+   * @param receiptNanos how long a receipt usually stays open. A slow fleet gets longer to answer.
+   */
+  void begin(long receiptNanos, long nowNanos) {
+    patienceNanos = Math.clamp(receiptNanos / 3, FeedWindow.SILENT_NANOS, LONGEST_PATIENCE_NANOS);
+    if (subscribers > FeedWindow.FEW_HOSTS) {
+      window.sent(ledger.position(), farthestNanos, nowNanos);
+    }
+    farthestNanos = 0;
     answers.begin(ledger.position(), nowNanos);
     served.forEach(group -> queue(group, nowNanos));
     served.clear();
@@ -128,7 +154,8 @@ final class Rounds {
     if (nanosUntilDue(nowNanos) <= 0) {
       sendBurst(nowNanos);
     }
-    answers.settle(isAnyDue(nowNanos), nowNanos);
+    answers.settle(2 + subscribers / HOSTS_PER_STRAGGLER, isAnyDue(nowNanos), nowNanos);
+    window.answered(answers.nearlyThrough());
   }
 
   private boolean isAnyDue(long nowNanos) {
@@ -165,6 +192,7 @@ final class Rounds {
   /** Returns the size of its longest frame, which is about that of its packet. */
   private int feed(FeedGroup group, Extent whole, long nowNanos) {
     long distanceNanos = group.distanceNanos();
+    farthestNanos = Math.max(farthestNanos, distanceNanos);
     boolean writable = group.connection.writable();
     boolean hasAll = true;
     long through = whole.position();
@@ -181,7 +209,7 @@ final class Rounds {
       } else if (subscriber.isBackup() ? after < whole.position() : !subscriber.has(whole)) {
         Batch batch = encoded.computeIfAbsent(after, _ -> encode(after, whole));
         send(batch, subscriber);
-        answers.await(subscriber, distanceNanos, nowNanos);
+        answers.await(subscriber, distanceNanos + patienceNanos, nowNanos);
         hasAll &= batch.end.equals(whole);
         through = Math.min(through, batch.end.position());
         feeds++;

@@ -33,7 +33,7 @@ final class Subscriber {
   /** Set while it takes the live feed. */
   @Nullable FeedGroup group;
 
-  /** Whether it has left a feed unanswered for so long that no round waits for it. */
+  /** Whether it has a catch-up or an old feed to answer, so that no round waits for it. */
   boolean silent;
 
   /** The position that its agent has last shown on this link. It only paces the feed. */

@@ -212,11 +212,12 @@ public final class AgentCore {
       }
       return;
     }
-    reporter.owe(node);
     if (node == nodes.primary()) {
       primaryPosition = feed.getThrough();
       nodes.fed(now, false);
+      reporter.fed(now);
     }
+    reporter.owe(node);
     long before = table.position();
     if (TableFeed.apply(feed, table)) {
       if (feed.hasPacked()) {
@@ -297,6 +298,8 @@ public final class AgentCore {
     boolean inTouch = nodes.primaryState().getInTouch();
     long due = leaving == null ? Times.NEVER : stepLeaving(leaving, now, inTouch);
     if (isJoined() && !hasStopped()) {
+      // A request that goes with a feed's answer costs no packet, and no wake-up at either end.
+      lease.renewIfDueWithin(reporter.nanosUntilNextAnswer(), now);
       if (inTouch && isTimeToRenew(now)) {
         reporter.owe(nodes.primary());
       }

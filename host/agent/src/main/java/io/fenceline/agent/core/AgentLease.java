@@ -68,6 +68,14 @@ final class AgentLease {
     return renewAtNanos;
   }
 
+  /** Asks now if that is due within this long, as long as that keeps to its beat. */
+  void renewIfDueWithin(long nanos, long nowNanos) {
+    long periodNanos = terms.leaseNanos() / LinkTimings.RENEWALS_PER_LEASE;
+    if (renewAtNanos - nowNanos <= Math.min(nanos, periodNanos / 4)) {
+      renewAtNanos = Math.min(renewAtNanos, nowNanos);
+    }
+  }
+
   void renewSoon() {
     renewAtNanos = Times.LONG_AGO;
   }

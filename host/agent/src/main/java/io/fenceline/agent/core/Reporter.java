@@ -13,18 +13,22 @@ import io.fenceline.protocol.pb.Report;
  * wait for goes to both.
  */
 final class Reporter {
-  /**
-   * Guards answer the roll call one by one, and in a storm the next feed's answer carries that.
-   * This is longer than a large fleet's cycle, or every host would send a second report in each
-   * cycle.
-   */
+  /** Guards answer the roll call one by one, and their answers leave this far apart. */
   private static final long ROLL_CALL_SPACING_NANOS = 50 * MILLIS;
+
+  /**
+   * In a storm the next feed's answer carries them. This is longer than a large fleet's cycle, or
+   * every host would send a second report in each cycle.
+   */
+  private static final long STORM_SPACING_NANOS = 150 * MILLIS;
 
   private final Outbox outbox;
   private final Nodes nodes;
   private Report latest = Report.getDefaultInstance();
   private long sequence;
   private long sentNanos = LONG_AGO;
+  private long fedNanos = LONG_AGO;
+  private long cycleNanos = NEVER;
   private boolean owedToPrimary;
   private boolean owedToBackup;
 
@@ -44,6 +48,17 @@ final class Reporter {
     owedToBackup |= node != Nodes.NONE && node == nodes.backup();
   }
 
+  /** The primary has sent a feed. Those that are read together count as one. */
+  void fed(long nowNanos) {
+    cycleNanos = owedToPrimary ? cycleNanos : nowNanos - fedNanos;
+    fedNanos = nowNanos;
+  }
+
+  /** How soon another report is expected, if one is about to leave in a storm; else zero. */
+  long nanosUntilNextAnswer() {
+    return owedToPrimary && cycleNanos < STORM_SPACING_NANOS ? cycleNanos : 0;
+  }
+
   /** Returns when it next has something to send, if nothing changes. */
   long step(Report report, long nowNanos) {
     boolean answering = owedToPrimary || owedToBackup;
@@ -55,8 +70,12 @@ final class Reporter {
       if (report.equals(latest)) {
         return NEVER;
       }
-      if (nowNanos < sentNanos + ROLL_CALL_SPACING_NANOS) {
-        return sentNanos + ROLL_CALL_SPACING_NANOS;
+      long dueNanos =
+          Math.max(
+              sentNanos + ROLL_CALL_SPACING_NANOS,
+              cycleNanos < STORM_SPACING_NANOS ? fedNanos + STORM_SPACING_NANOS : LONG_AGO);
+      if (nowNanos < dueNanos) {
+        return dueNanos;
       }
       owedToPrimary = true;
     }

@@ -118,8 +118,7 @@ class RoundsTest {
     List<OneNode.Agent> fleet = subscribe(99, false);
     storm(fleet.subList(80, 99));
     assertThat(longestGap(fleet.getLast())).isLessThanOrEqualTo(SILENT_ROUND_MILLIS);
-    assertThat(revokeFeeds(fleet.getLast()))
-        .hasSizeGreaterThan(STORM_MILLIS - SILENT_ROUND_MILLIS - 2);
+    assertThat(revokeFeeds(fleet.getLast())).hasSizeGreaterThan(STORM_MILLIS * 9 / 10);
     assertFedEvery(SILENT_ROUND_MILLIS, fleet.subList(0, 80));
   }
 
@@ -165,10 +164,13 @@ class RoundsTest {
         .getFirst()
         .say(FromAgent.newBuilder().setClockAnswer(ClockAnswer.newBuilder().setQuestion(question)));
 
-    List<Long> sent = new ArrayList<>(Collections.nCopies(29, 0L));
+    long timed = revoke();
+    fleet.forEach(this::answer);
+
+    List<Long> sent = new ArrayList<>(Collections.nCopies(29, timed));
     for (int millis = 0; millis < 300; millis++) {
       revoke();
-      sent.add(through(fleet.getFirst()));
+      sent.add(through(fleet.getLast()));
       var report =
           FromAgent.newBuilder()
               .setReport(Report.newBuilder().setThrough(sent.get(millis)))
@@ -176,7 +178,7 @@ class RoundsTest {
       fleet.forEach(agent -> node.core.received(agent, report));
     }
 
-    assertThat(longestGap(fleet.getFirst())).isEqualTo(gapMillis);
+    assertThat(longestGap(fleet.getLast())).isEqualTo(gapMillis);
   }
 
   @Test
@@ -221,7 +223,7 @@ class RoundsTest {
   void returningHostsDelayNoOtherAndGoAtFullPaceOnceTheyAnswer() {
     OneNode.Agent serving = subscribe(1, false).getFirst();
     IntStream.range(0, 300).forEach(_ -> revoke());
-    List<OneNode.Agent> returning = subscribe(98, false);
+    List<OneNode.Agent> returning = subscribeSilently(98, false);
     returning.forEach(agent -> agent.heard.clear());
     storm(List.of(serving));
     assertThat(longestGap(serving)).isOne();
@@ -326,12 +328,17 @@ class RoundsTest {
   }
 
   private List<OneNode.Agent> subscribe(int count, boolean backup) {
+    List<OneNode.Agent> fleet = subscribeSilently(count, backup);
+    fleet.stream().filter(agent -> !feeds(agent).isEmpty()).forEach(this::answer);
+    return fleet;
+  }
+
+  private List<OneNode.Agent> subscribeSilently(int count, boolean backup) {
     var subscribe = FromAgent.newBuilder().setSubscribe(Subscribe.newBuilder().setBackup(backup));
     List<OneNode.Agent> fleet =
         IntStream.range(0, count).mapToObj(_ -> node.connectAtOnce("h", ++generations, 1)).toList();
     fleet.forEach(agent -> node.core.received(agent, subscribe.build()));
     node.pass(300);
-    fleet.stream().filter(agent -> !feeds(agent).isEmpty()).forEach(this::answer);
     return fleet;
   }
 

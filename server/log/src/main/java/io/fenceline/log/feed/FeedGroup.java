@@ -3,6 +3,7 @@ package io.fenceline.log.feed;
 import io.fenceline.protocol.FeedWindow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The subscribers that share a connection, and so a packet and a window: one host, or those of a
@@ -22,13 +23,15 @@ final class FeedGroup implements Comparable<FeedGroup> {
     this.connection = connection;
   }
 
-  /** The shortest round trip to a member, and a quarter more. */
-  long distanceNanos() {
+  /** The shortest round trip to a member, and a quarter more, if any has been timed. */
+  OptionalLong distanceNanos() {
     long nearestNanos = Long.MAX_VALUE;
     for (Subscriber member : members) {
       nearestNanos = Math.min(nearestNanos, member.roundTripNanos);
     }
-    return nearestNanos == Long.MAX_VALUE ? 0 : nearestNanos + nearestNanos / 4;
+    return nearestNanos == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(nearestNanos + nearestNanos / 4);
   }
 
   @Override

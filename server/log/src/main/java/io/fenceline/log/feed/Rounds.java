@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -62,7 +63,11 @@ final class Rounds {
   private final List<Subscriber> behind = new ArrayList<>();
   private final FeedWindow window = new FeedWindow();
   private long patienceNanos = FeedWindow.SILENT_NANOS;
+
+  /** The longest distance in this round so far, and in the last. */
   private long farthestNanos;
+
+  private long lastFarthestNanos;
   private int subscribers;
   private long turns;
   private long readyNanos;
@@ -131,6 +136,7 @@ final class Rounds {
     if (subscribers > FeedWindow.FEW_HOSTS) {
       window.sent(ledger.position(), farthestNanos, nowNanos);
     }
+    lastFarthestNanos = farthestNanos;
     farthestNanos = 0;
     answers.begin(ledger.position(), nowNanos);
     served.forEach(group -> queue(group, nowNanos));
@@ -191,8 +197,9 @@ final class Rounds {
 
   /** Returns the size of its longest frame, which is about that of its packet. */
   private int feed(FeedGroup group, Extent whole, long nowNanos) {
-    long distanceNanos = group.distanceNanos();
-    farthestNanos = Math.max(farthestNanos, distanceNanos);
+    OptionalLong timed = group.distanceNanos();
+    farthestNanos = Math.max(farthestNanos, timed.orElse(0));
+    long distanceNanos = timed.orElse(lastFarthestNanos);
     boolean writable = group.connection.writable();
     boolean hasAll = true;
     long through = whole.position();

@@ -14,6 +14,7 @@ import io.fenceline.cli.cluster.TimeCommands;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.Failures;
 import io.fenceline.cli.demo.DemoCommand;
+import io.fenceline.cli.evidence.AffectedCommand;
 import io.fenceline.cli.evidence.ArchiveCommand;
 import io.fenceline.cli.evidence.BundleCommand;
 import io.fenceline.cli.evidence.CheckpointCommand;
@@ -77,6 +78,7 @@ public final class Main {
           ConsentCommand.class,
           BackfillCommand.class,
           ReceiptCommands.class,
+          AffectedCommand.class,
           BundleCommand.class,
           VerifyCommand.class,
           CheckpointCommand.class,

@@ -55,6 +55,12 @@ public final class Signer {
     return Note.sign(checkpoint.text(), key);
   }
 
+  /** Signs the statement and its checkpoint. */
+  public ListStatement.Signed sign(ListStatement list) {
+    return new ListStatement.Signed(
+        new Checkpoint.Signed(sign(list.checkpoint()), endorsement), Note.sign(list.text(), key));
+  }
+
   /** Signs the tally and its checkpoint. */
   public Tally.Signed sign(Tally tally) {
     return new Tally.Signed(

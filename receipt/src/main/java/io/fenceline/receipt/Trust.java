@@ -54,15 +54,27 @@ record Trust(KeyFile keys) {
   /** Requires that the tally is of its checkpoint, and has the same signers among the nodes. */
   Signatures signatures(Tally.Signed signed) {
     Signatures found = signatures(signed.checkpoint());
-    require(
-        signed.unverified().checkpoint().equals(found.checkpoint()),
-        "the tally is of another checkpoint");
-    Note note = Note.parse(signed.note());
+    requireWith(
+        found, signed.checkpoint(), signed.unverified().checkpoint(), signed.note(), "tally");
+    return found;
+  }
+
+  /** The same for the statement of a list. */
+  Signatures signatures(ListStatement.Signed signed) {
+    Signatures found = signatures(signed.checkpoint());
+    requireWith(
+        found, signed.checkpoint(), signed.unverified().checkpoint(), signed.note(), "list");
+    return found;
+  }
+
+  private static void requireWith(
+      Signatures found, Checkpoint.Signed signed, Checkpoint named, String text, String what) {
+    require(named.equals(found.checkpoint()), "the " + what + " is of another checkpoint");
+    Note note = Note.parse(text);
     require(
         note.signatures().size() == found.nodes().size()
-            && Endorsement.split(signed.checkpoint().endorsement()).stream()
+            && Endorsement.split(signed.endorsement()).stream()
                 .allMatch(each -> note.isSignedBy(Endorsement.read(each).key())),
-        "the tally is not signed by just the nodes that signed the checkpoint");
-    return found;
+        "the " + what + " is not signed by just the nodes that signed the checkpoint");
   }
 }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The proof does not hold. The message says why, and is safe to print on a terminal. */
 public final class VerificationException extends Exception {
-  VerificationException(String reason, @Nullable Throwable cause) {
+  public VerificationException(String reason, @Nullable Throwable cause) {
     super(Printable.of(reason), cause);
   }
 }

@@ -55,6 +55,43 @@ public final class Verifier {
     return checked(() -> trust.signatures(signed));
   }
 
+  /** The same for the statement of a list. */
+  public Signatures signatures(ListStatement.Signed signed) throws VerificationException {
+    return checked(() -> trust.signatures(signed));
+  }
+
+  /**
+   * Returns the statement if a majority has signed it of a whole list, and that list has just these
+   * rows.
+   *
+   * @param rows what a {@link ListDigest} made of them all, in order
+   */
+  public ListStatement verify(ListStatement.Signed signed, ListDigest.Rows rows)
+      throws VerificationException {
+    ListStatement list = verifyPages(signed);
+    return checked(() -> {
+      openExactly(signed.checkpoint());
+      require(list.next() == null, "the proof is of only a part of a list");
+      long stated = list.rows().grants() + list.rows().perhaps();
+      long given = rows.grants() + rows.perhaps();
+      require(stated == given, "the signed list has " + stated + " rows, and this one " + given);
+      require(list.rows().equals(rows), "a row was changed, or the rows are in another order");
+      return list;
+    });
+  }
+
+  /** Returns what a quorum of the log's nodes has said of a list's pages so far. */
+  public ListStatement verifyPages(ListStatement.Signed signed) throws VerificationException {
+    return checked(() -> {
+      Signatures found = trust.signatures(signed);
+      require(
+          found.nodes().size() >= found.quorum(),
+          "the list is signed by %s, but a proof needs %s log nodes"
+              .formatted(String.join(" and ", found.nodes()), found.quorum()));
+      return signed.unverified();
+    });
+  }
+
   /** Returns the receipt if every part of the file is proven. */
   public Receipt verify(byte[] json) throws VerificationException {
     return checked(() -> {

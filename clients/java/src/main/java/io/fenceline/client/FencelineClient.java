@@ -507,6 +507,12 @@ public final class FencelineClient implements AutoCloseable {
             Exchange.slowPost("/v1/bundles", ApiProtocol.encode(selection)), Function.identity()));
   }
 
+  /** One page of a list of the affected. Any node can give the next. */
+  public CompletableFuture<Affected.Page> affected(Affected list) {
+    return bulk(
+        query(Exchange.slowPost("/v1/affected", ApiProtocol.encode(list)), Affected.Page.class));
+  }
+
   public CompletableFuture<Checkpoint.Signed> checkpoint() {
     return quick(query(Exchange.get("/v1/checkpoint"), Checkpoint.Signed.class));
   }

@@ -20,6 +20,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,8 +30,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description = {
-      "Checks exported receipts and bundles offline, with the cluster's key file alone.",
-      "A roll call beside a receipt is checked with it.",
+      "Checks exported receipts, bundles and lists offline, with the cluster's key file alone.",
+      "A roll call beside a receipt is checked with it, and so is the proof beside a list.",
       "Exits with 1, and says why, if anything in one has been changed, dropped or added."
     })
 public final class VerifyCommand extends BaseCommand {
@@ -44,7 +46,7 @@ public final class VerifyCommand extends BaseCommand {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "From 'fenceline receipt export' or 'fenceline bundle'.")
+      description = "From 'fenceline receipt export', 'fenceline bundle' or 'fenceline affected'.")
   List<Path> files = List.of();
 
   @Mixin final BundleCheck bundles = new BundleCheck();
@@ -54,14 +56,17 @@ public final class VerifyCommand extends BaseCommand {
   @Override
   protected Exit run() throws IOException {
     Verifier verifier = key.verifier(directory);
-    files = RollCallFiles.without(files);
+    Set<Path> proofs = files.stream().map(ListFile::proofOf).collect(Collectors.toSet());
+    files = RollCallFiles.without(files).stream().filter(file -> !proofs.contains(file)).toList();
     Exit exit = Exit.DONE;
     for (Path file : files) {
       byte[] bytes = read(file);
       boolean verified =
           BundleFile.isBundle(bytes)
               ? checkBundle(verifier, file, bytes)
-              : checkReceipt(verifier, file, bytes);
+              : ListFile.isList(bytes)
+                  ? checkList(verifier, file)
+                  : checkReceipt(verifier, file, bytes);
       exit = verified ? exit : Exit.REFUSED;
     }
     return exit;
@@ -77,11 +82,26 @@ public final class VerifyCommand extends BaseCommand {
     }
   }
 
-  private boolean checkReceipt(Verifier verifier, Path file, byte[] bytes) throws IOException {
+  private boolean checkList(Verifier verifier, Path file) throws IOException {
+    requireNoOptionOfBundles(file);
+    try {
+      ListCheck verdict = ListCheck.of(verifier, file);
+      print(verdict, verdict::text);
+      return true;
+    } catch (VerificationException e) {
+      return refuse(file, e);
+    }
+  }
+
+  private void requireNoOptionOfBundles(Path file) {
     if (bundles.isAskedFor()) {
       throw new IllegalArgumentException(
           "--rows and --checkpoint are for bundles, and " + file + " is none");
     }
+  }
+
+  private boolean checkReceipt(Verifier verifier, Path file, byte[] bytes) throws IOException {
+    requireNoOptionOfBundles(file);
     Path reading = file;
     try {
       Receipt receipt = verifier.verify(bytes);
@@ -105,7 +125,7 @@ public final class VerifyCommand extends BaseCommand {
     return false;
   }
 
-  private static byte[] read(Path file) throws IOException {
+  static byte[] read(Path file) throws IOException {
     try (InputStream bytes = Files.newInputStream(file)) {
       return bytes.readNBytes(ReceiptJson.MAX_BYTES + 1);
     }

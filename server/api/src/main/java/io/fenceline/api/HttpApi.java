@@ -4,6 +4,7 @@ import static io.fenceline.api.http.ApiLimits.EVENT_LOOPS;
 import static io.fenceline.api.http.ApiLimits.STREAM_WINDOW_BYTES;
 
 import io.fenceline.api.endpoint.AdminEndpoints;
+import io.fenceline.api.endpoint.AffectedEndpoint;
 import io.fenceline.api.endpoint.AuditEndpoints;
 import io.fenceline.api.endpoint.BundleEndpoints;
 import io.fenceline.api.endpoint.Confinement;
@@ -123,6 +124,7 @@ final class HttpApi implements AutoCloseable {
                 new SearchEndpoints(receipts, pool("searches", 2)).all(),
                 new AuditEndpoints(receipts, keys, cosigning, queries).all(),
                 new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
+                new AffectedEndpoint(receipts, cosigning, pool("lists", 2)).all(),
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
                 new DeclarationEndpoints(log, administration).all(),
                 new AdminEndpoints(node, keys.signer(), log, receipts).all(),

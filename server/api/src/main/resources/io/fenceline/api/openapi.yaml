@@ -833,6 +833,77 @@ paths:
           content:
             application/json: { schema: { type: object } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/affected:
+    post:
+      operationId: listAffected
+      x-confined: true
+      summary: The grants that an app has, or that a revoke, a hold or a case ended or stopped
+      description: |
+        Give exactly one of `app`, `receipt` and `case`, and the same again with `after` until a page has no `next`.
+        Any node gives any page. A page may be short, or even empty, and still not be the last.
+        A receipt's or a case's list does not depend on what was granted or revoked later, and a majority signs it.
+        A case's list has the revokes that were accepted before its first page, and with none it is 404.
+        For a lift, a hold that has been lifted or a recovery's hold, it is 409.
+        A cursor of another list, or from before a restore or a recovery, is 400.
+      security: [token: [audit]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                app: { $ref: "#/components/schemas/Text" }
+                receipt: { type: integer, minimum: 1 }
+                case: { $ref: "#/components/schemas/Text" }
+                after: { type: string, description: The `next` of the page before. }
+                limit:
+                  type: integer
+                  minimum: 1
+                  maximum: 50000
+                  default: 50000
+                  description: A page ends with the patient at which it has so many grants, at the latest.
+      responses:
+        "200":
+          description: A page, in order of receipt and then of the bytes of the patient.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [grants]
+                properties:
+                  grants:
+                    type: array
+                    items:
+                      type: object
+                      required: [patient, app, scope]
+                      properties:
+                        receipt: { type: integer, description: What ended or stopped it. Absent in an app's list. }
+                        patient: { type: string }
+                        app: { type: string }
+                        scope: { type: string }
+                        perhaps: { type: boolean, description: The log no longer knows whether it was live then. }
+                  next: { type: string, description: Absent on the last page. }
+                  total:
+                    type: integer
+                    description: The app's live grants now, or the receipts' signed count. A case has it only on its last page.
+                  exact:
+                    type: boolean
+                    description: On the last page of a signed list, whether the grants without `perhaps` are all that were ended or stopped.
+                  proof:
+                    type: object
+                    description: On that page too. It is a majority's statement of the whole list, with its digest.
+                    required: [checkpoint, note]
+                    properties:
+                      checkpoint:
+                        type: object
+                        required: [checkpoint, endorsement]
+                        properties:
+                          checkpoint: { type: string }
+                          endorsement: { type: string }
+                      note: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/bundles:
     post:
       operationId: exportBundle

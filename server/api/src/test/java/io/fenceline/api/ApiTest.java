@@ -264,6 +264,7 @@ class ApiTest extends OnThreeNodes {
     fresh.post("/v1/revokes?case=doc&wait=5s", grant);
     fresh.post("/v1/bundles", "{'case':'doc'}");
     fresh.post("/v1/watch", "{}");
+    fresh.post("/v1/affected", "{'case':'doc'}");
     fresh.post("/v1/cases/summary", "{'case':'doc'}");
     List.of("/v1/status", "/v1/registry").forEach(fresh::get);
     fresh.send("PUT", "/v1/declarations", "{'declared':[]}");

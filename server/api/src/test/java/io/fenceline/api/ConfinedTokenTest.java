@@ -132,6 +132,14 @@ class ConfinedTokenTest extends OnThreeNodes {
             " {'patient':'ann'}",
             " {'case':'secret-case'}",
             " {'app':'secret-app'}"));
+    all.put(
+        "POST /v1/affected",
+        Probe.of(
+            " {'app':'ward'}",
+            " {'app':'secret-app'}",
+            " {'case':'secret-case'}",
+            " {'receipt':" + otherReceipt + "}",
+            " {'receipt':" + otherHold + "}"));
     for (String path : List.of("receipts", "roll-calls", "standings")) {
       all.put(
           "GET /v1/" + path + "/{id}",

@@ -14,6 +14,7 @@ import io.fenceline.receipt.Evidence;
 import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Recovery;
+import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Roster;
 import io.fenceline.receipt.Signer;
@@ -320,6 +321,31 @@ public final class History implements AutoCloseable {
   /** Searches the history as it was at a position. */
   public Page search(Query query, long through) {
     return read(view -> PageSearch.page(view, query, through));
+  }
+
+  /**
+   * The same without the work of making receipts.
+   *
+   * @return what to search after next, or null at the end
+   */
+  public @Nullable Long revokes(Query query, long through, Consumer<Revoke> found) {
+    return read(view ->
+        new PageSearch(view, query, (_, revoke) -> found.accept(revoke))
+            .runThrough(Math.min(through, view.head.position())));
+  }
+
+  /** How often the cluster has been restored from a backup since a receipt. It is in memory. */
+  public int restoresAfter(long position) {
+    List<Era> eras = writer.head().eras();
+    int restores = 0;
+    for (int i = eras.size() - 1; i > 0 && eras.get(i - 1).revokes().last() >= position; i--) {
+      ClusterIdentity later = eras.get(i).founding();
+      if (later.recovery() == null
+          && !later.cluster().equals(eras.get(i - 1).founding().cluster())) {
+        restores++;
+      }
+    }
+    return restores;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.fenceline.log;
 import com.google.common.io.Closer;
 import io.fenceline.base.Clock;
 import io.fenceline.history.History;
+import io.fenceline.log.affected.AffectedLists;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.MemberCalls;
 import io.fenceline.log.core.RoundTraces;
@@ -23,7 +24,9 @@ import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Tally;
+import io.fenceline.receipt.Verifier;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -80,6 +83,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final CoreHost host;
   private final ReplicatedLog log;
 
+  private final AffectedLists lists;
   private final PeerSignatures signatures;
   private final HistoryRepair repair;
   private final StallRecorder stalls;
@@ -148,7 +152,13 @@ public final class LogNode implements Service, AutoCloseable {
             System.nanoTime());
     parts.register(stalls::close);
     stalls.start();
-    signatures = new PeerSignatures(name, log, state.history(), options.signer());
+    lists =
+        new AffectedLists(
+            () -> new ListedLedger(state, host, state.ledger()),
+            state.history(),
+            options.signer(),
+            Verifier.parse(publicKey));
+    signatures = new PeerSignatures(name, log, state.history(), lists, options.signer());
     parts.register(signatures::close);
     repair = new HistoryRepair(name, log, state, this::inTouch, this::snapshotNow);
     parts.register(repair::close);
@@ -246,6 +256,17 @@ public final class LogNode implements Service, AutoCloseable {
   @Override
   public List<CompletableFuture<Tally.Signed>> askPeersToSign(Tally tally, long event) {
     return signatures.ask(tally, event);
+  }
+
+  @Override
+  public List<CompletableFuture<ListStatement.Signed>> askPeersToSign(
+      ListStatement list, ListStatement.@Nullable Signed before) {
+    return signatures.ask(list, before);
+  }
+
+  @Override
+  public Optional<AffectedLists> lists() {
+    return Optional.of(lists);
   }
 
   @Override

@@ -2,9 +2,13 @@ package io.fenceline.log;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.fenceline.history.History;
 import io.fenceline.history.HistoryException;
+import io.fenceline.log.affected.AffectedLists;
+import io.fenceline.log.affected.ListRefused;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.SignReply;
@@ -12,6 +16,7 @@ import io.fenceline.protocol.pb.SignRequest;
 import io.fenceline.protocol.pb.TallyRequest;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Signer;
 import io.fenceline.receipt.Tally;
@@ -21,19 +26,21 @@ import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks the other nodes to sign a checkpoint or a bundle's tally, and signs theirs. A node signs
- * only what its own history holds, and that holds only what was committed. It has a thread of its
- * own, so that no revoke, seal or lease waits for a signature.
+ * Asks the other nodes to sign a checkpoint, a bundle's tally or a list, and signs theirs. A node
+ * signs only what its own history holds, and that holds only what was committed. It has a thread of
+ * its own, so that no revoke, seal or lease waits for a signature.
  */
 final class PeerSignatures implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerSignatures.class);
@@ -44,14 +51,15 @@ final class PeerSignatures implements AutoCloseable {
   /** Each node has at most 64 requests for proofs open. More are dropped, and asked again. */
   private static final int MAX_QUEUED = 1_024;
 
-  /** Each node makes one bundle at a time. */
-  private static final int MAX_TALLIES_QUEUED = 8;
+  /** Each node makes one bundle at a time, and a few pages of lists. */
+  private static final int MAX_CHECKS_QUEUED = 8;
 
   private record Question(String node, long id) {}
 
   private final String name;
   private final ReplicatedLog log;
   private final History history;
+  private final AffectedLists lists;
   private final Signer signer;
   private final Map<Question, CompletableFuture<SignReply>> open = new ConcurrentHashMap<>();
   private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
@@ -61,16 +69,13 @@ final class PeerSignatures implements AutoCloseable {
   /**
    * A tally takes seconds and much memory, so one is checked at a time, and holds up no receipt.
    */
-  private final ThreadPoolExecutor counter =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          MILLISECONDS,
-          new ArrayBlockingQueue<>(MAX_TALLIES_QUEUED),
-          Thread.ofPlatform().name("bundle-counter").daemon().factory());
+  private final ThreadPoolExecutor counter = checker("bundle-counter");
 
-  PeerSignatures(String name, ReplicatedLog log, History history, Signer signer) {
+  private final ThreadPoolExecutor lister = checker("list-checker");
+
+  PeerSignatures(
+      String name, ReplicatedLog log, History history, AffectedLists lists, Signer signer) {
+    this.lists = lists;
     this.name = name;
     this.log = log;
     this.history = history;
@@ -96,6 +101,29 @@ final class PeerSignatures implements AutoCloseable {
           checkState(!reply.getTally().isEmpty(), "it does not vouch for the tally");
           return new Tally.Signed(checkpointOf(reply), reply.getTally());
         });
+  }
+
+  /** See {@link Service#askPeersToSign(ListStatement, ListStatement.Signed)}. */
+  List<CompletableFuture<ListStatement.Signed>> ask(
+      ListStatement list, ListStatement.@Nullable Signed before) {
+    ByteString earlier = before == null ? ByteString.EMPTY : ByteString.copyFrom(before.json());
+    return askAll(
+        request(list.checkpoint()).setList(list.text()).setListBefore(earlier).build(),
+        SECONDS.toMillis(AffectedLists.CHECK_SECONDS),
+        reply -> {
+          checkState(!reply.getList().isEmpty(), "it does not vouch for the list");
+          return new ListStatement.Signed(checkpointOf(reply), reply.getList());
+        });
+  }
+
+  private static ThreadPoolExecutor checker(String name) {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        MILLISECONDS,
+        new ArrayBlockingQueue<>(MAX_CHECKS_QUEUED),
+        Thread.ofPlatform().name(name).daemon().factory());
   }
 
   private SignRequest.Builder request(Checkpoint checkpoint) {
@@ -165,7 +193,13 @@ final class PeerSignatures implements AutoCloseable {
                 .setEndorsement(signer.endorsement());
         Runnable answer = () -> send(node, PeerMessage.newBuilder().setSignReply(reply));
         if (request.hasTally()) {
-          countThen(() -> vouch(node, own, request.getTally()).ifPresent(reply::setTally), answer);
+          countThen(
+              counter,
+              () -> vouch(node, own, request.getTally()).ifPresent(reply::setTally),
+              answer);
+        } else if (!request.getList().isEmpty()) {
+          countThen(
+              lister, () -> vouchForList(node, own, request).ifPresent(reply::setList), answer);
         } else {
           answer.run();
         }
@@ -181,9 +215,9 @@ final class PeerSignatures implements AutoCloseable {
   }
 
   /** Answers without a count if too many wait, so that the other node need not time out. */
-  private void countThen(Runnable count, Runnable answer) {
+  private static void countThen(Executor on, Runnable count, Runnable answer) {
     try {
-      var _ = CompletableFuture.runAsync(count, counter).whenComplete((_, _) -> answer.run());
+      var _ = CompletableFuture.runAsync(count, on).whenComplete((_, _) -> answer.run());
     } catch (RejectedExecutionException _) {
       answer.run();
     }
@@ -198,6 +232,22 @@ final class PeerSignatures implements AutoCloseable {
       LOG.error("refused to sign for {}: its bundle is not all that its selection holds", node);
     } catch (HistoryException | IllegalArgumentException e) {
       LOG.warn("cannot count a bundle for {}: {}", node, e.getMessage());
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> vouchForList(String node, Checkpoint own, SignRequest asked) {
+    try {
+      ListStatement list = ListStatement.parse(asked.getList());
+      ByteString before = asked.getListBefore();
+      if (list.checkpoint().equals(own)
+          && lists.agreesWith(
+              list, before.isEmpty() ? null : ListStatement.Signed.read(before.toByteArray()))) {
+        return Optional.of(signer.sign(list).note());
+      }
+      LOG.error("refused to sign for {}: its page of a list differs from this node's", node);
+    } catch (HistoryException | ListRefused | IllegalArgumentException | IllegalStateException e) {
+      LOG.warn("cannot check a list for {}: {}", node, e.getMessage());
     }
     return Optional.empty();
   }
@@ -220,7 +270,9 @@ final class PeerSignatures implements AutoCloseable {
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     thread.close();
     // A count may wait for a silent archive. It holds its own use of the history.
-    counter.getQueue().clear();
-    counter.shutdown();
+    for (ThreadPoolExecutor checker : List.of(counter, lister)) {
+      checker.getQueue().clear();
+      checker.shutdown();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import io.fenceline.log.affected.LedgerAccess;
 import io.fenceline.log.ledger.Store;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -39,6 +41,11 @@ final class RocksStore implements Store, AutoCloseable {
    * revoke's work. A gigabyte holds the patients of about 30 million grants.
    */
   private static final long CACHE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 4, 2L << 30);
+
+  /** One {@link #sift} looks at about 40,000 patients, or finds about 1,000. */
+  private static final int SIFTED_BYTES = 2 << 20;
+
+  private static final int WANTED_WEIGHT = 32;
 
   private final Cache blocks = new LRUCache(CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(10);
@@ -124,6 +131,31 @@ final class RocksStore implements Store, AutoCloseable {
       throw failed("read", e);
     }
     return found;
+  }
+
+  /** See {@link LedgerAccess#sift}. Any thread may call. */
+  LedgerAccess.Sifted sift(byte[] from, byte[] to, Predicate<byte[]> wanted) {
+    List<Put> found = new ArrayList<>();
+    try (Slice end = new Slice(to);
+        ReadOptions bounded = new ReadOptions().setFillCache(false).setIterateUpperBound(end);
+        RocksIterator rows = db.newIterator(bounded)) {
+      int work = 0;
+      for (rows.seek(from); rows.isValid(); rows.next()) {
+        byte[] row = rows.value();
+        work += row.length;
+        if (wanted.test(row)) {
+          found.add(new Put(rows.key(), row));
+          work += WANTED_WEIGHT * row.length;
+        }
+        if (work >= SIFTED_BYTES) {
+          return new LedgerAccess.Sifted(found, rows.key());
+        }
+      }
+      rows.status();
+    } catch (RocksDBException e) {
+      throw failed("read", e);
+    }
+    return new LedgerAccess.Sifted(found, null);
   }
 
   @Override

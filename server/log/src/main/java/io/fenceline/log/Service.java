@@ -1,11 +1,13 @@
 package io.fenceline.log;
 
+import io.fenceline.log.affected.AffectedLists;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Tally;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What any log node offers its API. No method blocks. Futures may complete on the node's core
@@ -44,6 +47,17 @@ public interface Service {
    * the bundle itself, and has a minute.
    */
   List<CompletableFuture<Tally.Signed>> askPeersToSign(Tally tally, long event);
+
+  /** The same for a list's statement. Each member first works out the last page itself. */
+  default List<CompletableFuture<ListStatement.Signed>> askPeersToSign(
+      ListStatement list, ListStatement.@Nullable Signed before) {
+    return List.of();
+  }
+
+  /** Empty if the node has no ledger to list from. */
+  default Optional<AffectedLists> lists() {
+    return Optional.empty();
+  }
 
   /** The replicated settings as this node has them now. It is another object after each change. */
   Map<String, String> settings();

@@ -17,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 
@@ -170,6 +172,26 @@ final class WorkingState implements AutoCloseable {
   void awaitRoom() {
     writes.awaitRoom();
     history.awaitRoom();
+  }
+
+  /** Reads a ledger's rows, unless a snapshot has replaced it. Any thread may call. */
+  <T> Optional<T> whileOpen(Ledger needed, Function<RocksStore, T> reading) {
+    long stamp = open.tryReadLock();
+    if (stamp == 0) {
+      return Optional.empty();
+    }
+    try {
+      return closed || !ledger.equals(needed)
+          ? Optional.empty()
+          : Optional.of(reading.apply(store));
+    } finally {
+      open.unlockRead(stamp);
+    }
+  }
+
+  /** Completes once the store holds every entry that has been applied. */
+  CompletableFuture<Void> written() {
+    return writes.written();
   }
 
   /** The threads that read ahead. Applying waits for them, so they do nothing else. */

@@ -51,6 +51,7 @@ public record Confinement(Service service, History history, Executor workers) {
           "POST /v1/bars",
           "POST /v1/searches",
           "POST /v1/watch",
+          "POST /v1/affected",
           "GET /v1/receipts/{id}",
           "GET /v1/roll-calls/{id}",
           "GET /v1/standings/{id}",

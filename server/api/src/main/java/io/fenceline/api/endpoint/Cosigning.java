@@ -6,6 +6,7 @@ import io.fenceline.api.NodeKeys;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.log.Service;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Signatures;
 import io.fenceline.receipt.Signer;
 import io.fenceline.receipt.Tally;
@@ -48,6 +49,13 @@ public final class Cosigning {
   Future<Tally.Signed> byMajority(ApiCall call, Tally tally, long event) {
     return new Round<>(signer.sign(tally), Tally.Signed::with, verifier::signatures)
         .run(call, () -> service.askPeersToSign(tally, event));
+  }
+
+  /** Signs the statement of a list, and has the others work out its last page too. */
+  Future<ListStatement.Signed> byMajority(
+      ApiCall call, ListStatement list, ListStatement.@Nullable Signed before) {
+    return new Round<>(signer.sign(list), ListStatement.Signed::with, verifier::signatures)
+        .run(call, () -> service.askPeersToSign(list, before));
   }
 
   private interface Check<T> {

@@ -25,6 +25,8 @@ public enum RequestKind {
   WATCH(4_096, RequestKind.SMALL, 200, false),
   /** Each takes seconds, and much memory. */
   BUNDLE(1, RequestKind.SMALL, 1_000, true),
+  /** A page of the affected takes up to a second of a thread, here and then at the other nodes. */
+  LIST(2, RequestKind.SMALL, 500, true),
   /** Status and metrics matter most when the node is busy. */
   MONITOR(64, 0, 200, false),
   ADMIN(8, RequestKind.SMALL, 500, false),

@@ -412,6 +412,11 @@ public final class Ledger {
     return recoveries;
   }
 
+  /** Any thread may call. */
+  public GrantSampler sampler() {
+    return new GrantSampler(rows, epochs, holds);
+  }
+
   public Tidying tidying() {
     return tidying;
   }

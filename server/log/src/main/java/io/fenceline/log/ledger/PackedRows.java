@@ -68,6 +68,29 @@ final class PackedRows {
         : Rows.parse(PatientRow.parser(), stored);
   }
 
+  /** Whether a patient's row has a grant to an app. It makes no object for any grant. */
+  static boolean hasGrantTo(int app, byte[] stored) {
+    if (!isPacked(stored)) {
+      return patient(stored).getGrantsList().stream().anyMatch(grant -> grant.getApp() == app);
+    }
+    return read(
+        stored,
+        in -> {
+          for (in.skipRawBytes(in.readUInt32()); !in.isAtEnd(); ) {
+            int parts = in.readUInt32();
+            in.skipRawBytes(in.readUInt32());
+            if (in.readUInt32() == app) {
+              return true;
+            }
+            for (int left = Integer.bitCount(parts & ~OTHERS); left > 0; left--) {
+              var _ = in.readRawVarint64();
+            }
+            in.skipRawBytes((parts & OTHERS) == 0 ? 0 : in.readUInt32());
+          }
+          return false;
+        });
+  }
+
   private static PatientRow readPatient(CodedInputStream in) throws IOException {
     PatientRow.Builder row = PatientRow.newBuilder().setCanonical(true);
     in.readMessage(row, ExtensionRegistryLite.getEmptyRegistry());

@@ -5,29 +5,33 @@ import static io.fenceline.receipt.Wording.quote;
 import static io.fenceline.receipt.Wording.time;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** A bundle's summary in plain words. */
 public final class BundleText {
   private BundleText() {}
 
   public static String render(Bundle bundle) {
-    Manifest manifest = bundle.header().manifest();
-    BundleSummary s = bundle.summary();
-    WeakGuards weak =
-        WeakGuards.among(
-            bundle.evidence().registry().stream().flatMap(step -> step.joined().stream()));
+    return render(new BundleParts(bundle));
+  }
+
+  public static String render(BundleParts parts) {
+    BundleSummary s = parts.summary();
+    WeakGuards weak = WeakGuards.among(parts.members.stream());
     List<String> notes = new ArrayList<>(weak.meanings());
     notes.add(
         "This page is for reading. The proof is the bundle, which \"fenceline verify\" checks with the cluster's public key.");
     return ReceiptText.render(
         new Wording(
-            Printable.of(title(manifest.selection())) + weak.titleSuffix(),
-            lead(bundle, weak),
-            List.of(facts(manifest, s), absent(s), weak.table(), unheard(s, bundle.evidence())),
+            Printable.of(title(parts.selection())) + weak.titleSuffix(),
+            lead(parts, weak),
+            List.of(
+                facts(parts.manifest(), s),
+                absent(s),
+                weak.table(),
+                unheard(s, parts.silentTables)),
             notes));
   }
 
@@ -38,8 +42,8 @@ public final class BundleText {
         + (of.until() == null ? "" : " until " + time(of.until()));
   }
 
-  private static List<String> lead(Bundle bundle, WeakGuards weak) {
-    BundleSummary s = bundle.summary();
+  private static List<String> lead(BundleParts parts, WeakGuards weak) {
+    BundleSummary s = parts.summary();
     List<String> lead = new ArrayList<>();
     if (s.uncounted() < s.revokes()) {
       lead.add(
@@ -80,23 +84,19 @@ public final class BundleText {
               + " that its backup had pending.");
     }
     lead.add(
-        bundle
-            .tally()
-            .map(tally ->
+        Optional.ofNullable(parts.wholeUntil())
+            .map(until ->
                 "Each signer has counted these revokes, and its history has no other of this case and range of time that was accepted before %s."
-                    .formatted(time(tally.unverified().until())))
+                    .formatted(time(until)))
             .orElse(
                 "Only the node that exported these revokes has counted them, so it COULD HAVE LEFT ONE OUT. Export them again."));
-    bundle.evidence().requests().stream()
-        .flatMap(request -> Stream.ofNullable(request.recovery()))
-        .distinct()
-        .forEach(recovery -> lead.add(recovery.describe()));
-    for (Manifest.Gap gap : bundle.header().manifest().gaps()) {
+    parts.recoveries.forEach(recovery -> lead.add(recovery.describe()));
+    for (Manifest.Gap gap : parts.gaps) {
       lead.add(
           "A recovery or a restore has left a gap from %s to %s. Any revoke of that time is missing."
               .formatted(time(gap.from()), time(gap.until())));
     }
-    if (bundle.followsARestore() && bundle.header().manifest().gaps().isEmpty()) {
+    if (parts.followsARestore && parts.gaps.isEmpty()) {
       lead.add(
           "The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");
     }
@@ -136,10 +136,7 @@ public final class BundleText {
             .toList());
   }
 
-  private static Wording.Table unheard(BundleSummary s, Evidence evidence) {
-    Set<Integer> silentTables = new HashSet<>();
-    evidence.seals().forEach(seal -> silentTables.addAll(seal.statement().expiredTables()));
-    evidence.rollCalls().forEach(call -> silentTables.addAll(call.statement().silentTables()));
+  private static Wording.Table unheard(BundleSummary s, Set<Integer> silentTables) {
     return new Wording.Table(
         "Stopped, but not heard from",
         List.of("name", "why", "kind", "owner", "host", "revokes"),

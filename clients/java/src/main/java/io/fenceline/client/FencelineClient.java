@@ -507,6 +507,16 @@ public final class FencelineClient implements AutoCloseable {
             Exchange.slowPost("/v1/bundles", ApiProtocol.encode(selection)), Function.identity()));
   }
 
+  /**
+   * The first part of a selection that is too large for one bundle. If it has more than about so
+   * many revokes, the bundle's own selection ends sooner, and the next part is from that time.
+   */
+  public CompletableFuture<byte[]> bundleFile(Manifest.Selection selection, int revokes) {
+    Exchange part =
+        Exchange.slowPost("/v1/bundles?limit=" + revokes, ApiProtocol.encode(selection));
+    return bulk(new Query<>(part, Function.identity()));
+  }
+
   /** One page of a list of the affected. Any node can give the next. */
   public CompletableFuture<Affected.Page> affected(Affected list) {
     return bulk(

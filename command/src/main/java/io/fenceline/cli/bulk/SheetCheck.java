@@ -25,16 +25,19 @@ public final class SheetCheck {
    */
   public record Result(long rows, long coveredByWider, List<Missing> missing, List<Extra> extra) {}
 
-  private final List<Revoke> revokes;
+  private final List<Extra> revokes = new ArrayList<>();
   private final Set<Target> revoked = new HashSet<>();
   private final Set<Target> wanted = new HashSet<>();
   private final List<Missing> missing = new ArrayList<>();
   private long rows;
   private long coveredByWider;
 
-  public SheetCheck(List<Revoke> revokes) {
-    this.revokes = revokes;
-    revokes.forEach(revoke -> revoked.add(canonical(revoke.target())));
+  /** Takes some of the revokes. All must come before the first file. */
+  public void expect(List<Revoke> some) {
+    for (Revoke revoke : some) {
+      revokes.add(new Extra(revoke.id(), revoke.target()));
+      revoked.add(canonical(revoke.target()));
+    }
   }
 
   public void add(String name, BulkFile file) throws IOException {
@@ -60,10 +63,7 @@ public final class SheetCheck {
         rows,
         coveredByWider,
         List.copyOf(missing),
-        revokes.stream()
-            .filter(revoke -> !wanted.contains(canonical(revoke.target())))
-            .map(revoke -> new Extra(revoke.id(), revoke.target()))
-            .toList());
+        revokes.stream().filter(revoke -> !wanted.contains(canonical(revoke.target()))).toList());
   }
 
   /** The targets of whole patients and apps that cover this one. */

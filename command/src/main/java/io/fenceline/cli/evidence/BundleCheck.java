@@ -1,15 +1,20 @@
 package io.fenceline.cli.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.cli.bulk.Finding;
 import io.fenceline.cli.bulk.SheetCheck;
 import io.fenceline.cli.bulk.TargetKind;
+import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.SheetOptions;
 import io.fenceline.receipt.Bundle;
+import io.fenceline.receipt.BundleParts;
 import io.fenceline.receipt.BundleSummary;
 import io.fenceline.receipt.BundleText;
 import io.fenceline.receipt.BundleVerifier;
 import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Signatures;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Time;
 import io.fenceline.receipt.VerificationException;
@@ -18,7 +23,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +41,9 @@ final class BundleCheck {
   /**
    * The JSON result for a bundle whose proof holds. It is not {@code verified} if the rows differ.
    *
+   * @param manifest the last part's, if it is in parts
+   * @param parts how many, or null if it is in one
+   * @param selection what those cover together, or null too
    * @param wholeUntil the time of its tally, if it has one
    */
   record Verdict(
@@ -41,6 +52,8 @@ final class BundleCheck {
       @Nullable String reason,
       String signedBy,
       Manifest manifest,
+      @Nullable Integer parts,
+      Manifest.@Nullable Selection selection,
       @Time @Nullable Instant wholeUntil,
       BundleSummary summary,
       SheetCheck.@Nullable Result sheet) {}
@@ -76,29 +89,70 @@ final class BundleCheck {
 
   Report check(Verifier verifier, Path file, byte[] bytes, Consumer<Finding> findings)
       throws IOException, VerificationException {
-    BundleVerifier bundles = new BundleVerifier(verifier);
-    Bundle bundle = bundles.verify(bytes);
-    if (keptFile != null) {
-      bundles.verifyExtends(bundle, CheckpointCommand.readKept(keptFile));
-    }
-    Manifest manifest = bundle.header().manifest();
-    SheetCheck.Result sheet = sheets.isEmpty() ? null : compare(bundle, findings);
-    String reason = sheet == null ? null : difference(sheet, manifest.selection());
+    Reading read = new Reading(new BundleVerifier(verifier));
+    EvidenceFiles.forEachPart(file, bytes, read);
+    BundleParts parts = requireNonNull(read.parts);
+    SheetCheck.Result sheet = sheets.isEmpty() ? null : compare(read.revokes, findings);
+    String reason = sheet == null ? null : difference(sheet, parts.selection());
     Verdict verdict =
         new Verdict(
             file.toString(),
             reason == null,
             reason,
-            bundles.signatures(bundle).describe(),
-            manifest,
-            bundle.tally().map(tally -> tally.unverified().until()).orElse(null),
-            bundle.summary(),
+            read.signers(),
+            parts.manifest(),
+            parts.count() > 1 ? Integer.valueOf(parts.count()) : null,
+            parts.count() > 1 ? parts.selection() : null,
+            parts.wholeUntil(),
+            parts.summary(),
             sheet);
-    return new Report(verdict, BundleText.render(bundle) + "\n" + describe(verdict, bundle));
+    return new Report(verdict, BundleText.render(parts) + "\n" + describe(verdict, read.hasGrowth));
   }
 
-  private SheetCheck.Result compare(Bundle bundle, Consumer<Finding> findings) throws IOException {
-    SheetCheck check = new SheetCheck(bundle.evidence().revokes());
+  /** Verifies each part, and keeps only what they come to. */
+  private final class Reading implements EvidenceFiles.Reader {
+    final SheetCheck revokes = new SheetCheck();
+    @Nullable BundleParts parts;
+    boolean hasGrowth;
+    private final BundleVerifier bundles;
+
+    /** Each set of signers once, though witnesses give each part another time. */
+    private final Map<Set<String>, String> signers = new LinkedHashMap<>();
+
+    Reading(BundleVerifier bundles) {
+      this.bundles = bundles;
+    }
+
+    @Override
+    public void read(byte[] bytes) throws IOException, VerificationException {
+      Bundle bundle = bundles.verify(bytes);
+      if (keptFile != null) {
+        bundles.verifyExtends(bundle, CheckpointCommand.readKept(keptFile));
+      }
+      Signatures found = bundles.signatures(bundle);
+      signers.put(Set.copyOf(found.nodes()), found.describe());
+      hasGrowth |= bundle.header().consistency() != null;
+      if (!sheets.isEmpty()) {
+        revokes.expect(bundle.evidence().revokes());
+      }
+      if (parts == null) {
+        parts = new BundleParts(bundle);
+        return;
+      }
+      try {
+        parts.add(bundle);
+      } catch (IllegalArgumentException e) {
+        throw new VerificationException(String.valueOf(e.getMessage()), e);
+      }
+    }
+
+    String signers() {
+      return String.join("; for other parts, ", signers.values());
+    }
+  }
+
+  private SheetCheck.Result compare(SheetCheck check, Consumer<Finding> findings)
+      throws IOException {
     TargetKind reach = whole == null ? TargetKind.GRANTS : TargetKind.whole(whole);
     for (Path sheet : sheets) {
       check.add(sheet.toString(), reading.check(sheet, false, reach, findings));
@@ -114,7 +168,7 @@ final class BundleCheck {
             .formatted(sheet.missing().size(), sheet.extra().size());
   }
 
-  private String describe(Verdict verdict, Bundle bundle) {
+  private String describe(Verdict verdict, boolean hasGrowth) {
     List<String> lines = new ArrayList<>();
     SheetCheck.Result sheet = verdict.sheet();
     if (sheet != null && !verdict.verified()) {
@@ -150,7 +204,7 @@ final class BundleCheck {
       }
       if (keptFile != null) {
         lines.add("Its history extends the checkpoint in " + keptFile + ".");
-      } else if (bundle.header().consistency() != null) {
+      } else if (hasGrowth) {
         lines.add(
             "Its proof from an earlier checkpoint was not checked, as no --checkpoint was given.");
       }

@@ -1,14 +1,18 @@
 package io.fenceline.cli.evidence;
 
 import static io.fenceline.client.FencelineClient.await;
+import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.witness.WitnessClient;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.receipt.Bundle;
 import io.fenceline.receipt.BundleFile;
+import io.fenceline.receipt.BundleParts;
 import io.fenceline.receipt.BundleSummary;
 import io.fenceline.receipt.BundleText;
 import io.fenceline.receipt.Checkpoint;
@@ -19,6 +23,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +39,10 @@ import picocli.CommandLine.Parameters;
     description =
         "Saves one proof of every revoke of a case, or of a range of time, for 'fenceline verify'.")
 public final class BundleCommand extends ClientCommand {
-  private record Saved(String file, int bytes, BundleSummary summary) {}
+  /** A node with a heap of 1 GiB can make a part of this many, even if they came one by one. */
+  private static final int PART_REVOKES = 50_000;
+
+  private record Saved(String file, long bytes, @Nullable Integer parts, BundleSummary summary) {}
 
   @Parameters(paramLabel = "FILE", description = "A new file, such as breach.bundle.")
   Path file = Path.of("");
@@ -57,6 +69,8 @@ public final class BundleCommand extends ClientCommand {
 
   @Mixin final WitnessOption witnesses = new WitnessOption();
 
+  private int partRevokes = PART_REVOKES;
+
   @Override
   protected Exit run() throws IOException {
     Manifest.Selection selection = new Manifest.Selection(caseReference, from, until);
@@ -65,19 +79,87 @@ public final class BundleCommand extends ClientCommand {
       throw new FileAlreadyExistsException(file.toString());
     }
     FencelineClient client = client();
-    Bundle bundle = witnessed(client, fetch(client, selection, kept));
-    byte[] bytes = BundleFile.write(bundle);
-    Files.write(file, bytes, CREATE_NEW);
-    print(
-        new Saved(file.toString(), bytes.length, bundle.summary()),
-        () ->
-            BundleText.render(bundle) + "\nSaved %s, of %,d bytes.".formatted(file, bytes.length));
+    BundleParts parts;
+    try {
+      Bundle whole = finished(client, await(client.bundleFile(selection)), kept);
+      Files.write(file, BundleFile.write(whole), CREATE_NEW);
+      parts = new BundleParts(whole);
+    } catch (FencelineException e) {
+      if (!e.problem().is(TOO_LARGE)) {
+        throw e;
+      }
+      parts = saveInParts(client, selection, kept);
+    }
+    Integer count = parts.count() > 1 ? Integer.valueOf(parts.count()) : null;
+    Saved saved = new Saved(file.toString(), Files.size(file), count, parts.summary());
+    String text =
+        BundleText.render(parts)
+            + "\nSaved %s, of %,d bytes%s."
+                .formatted(file, saved.bytes(), count == null ? "" : " in " + count + " parts");
+    print(saved, () -> text);
     return Exit.DONE;
   }
 
-  private Bundle fetch(
-      FencelineClient client, Manifest.Selection selection, Checkpoint.@Nullable Signed kept) {
-    Bundle bundle = BundleFile.read(await(client.bundleFile(selection)));
+  /** Writes a zip file of bundles, which appears only once it has them all. */
+  private BundleParts saveInParts(
+      FencelineClient client, Manifest.Selection all, Checkpoint.@Nullable Signed kept)
+      throws IOException {
+    Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), "bundle", ".partial");
+    try {
+      BundleParts parts;
+      try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partial))) {
+        zip.setLevel(Deflater.NO_COMPRESSION);
+        parts = new BundleParts(savePart(client, all, kept, zip, 1));
+        while (!Objects.equals(parts.selection().until(), end(all))) {
+          note("%,d revokes".formatted(parts.summary().revokes()));
+          var rest =
+              new Manifest.Selection(all.caseReference(), parts.selection().until(), all.until());
+          parts.add(savePart(client, rest, kept, zip, parts.count() + 1));
+        }
+      }
+      DurableFiles.sync(partial);
+      Files.move(partial, file);
+      return parts;
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  /** As a manifest holds it. */
+  private static @Nullable Instant end(Manifest.Selection of) {
+    return of.until() == null ? null : of.until().truncatedTo(ChronoUnit.MICROS);
+  }
+
+  private Bundle savePart(
+      FencelineClient client,
+      Manifest.Selection rest,
+      Checkpoint.@Nullable Signed kept,
+      ZipOutputStream zip,
+      int number)
+      throws IOException {
+    Bundle part = finished(client, firstPart(client, rest), kept);
+    zip.putNextEntry(new ZipEntry("part-%05d.bundle".formatted(number)));
+    zip.write(BundleFile.write(part));
+    return part;
+  }
+
+  /**
+   * Long names and large fleets leave room for fewer revokes, so it asks for fewer from then on.
+   */
+  private byte[] firstPart(FencelineClient client, Manifest.Selection rest) {
+    for (; ; partRevokes /= 2) {
+      try {
+        return await(client.bundleFile(rest, partRevokes));
+      } catch (FencelineException e) {
+        if (!e.problem().is(TOO_LARGE) || partRevokes == 1) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Bundle finished(FencelineClient client, byte[] file, Checkpoint.@Nullable Signed kept) {
+    Bundle bundle = BundleFile.read(file);
     if (bundle.tally().isEmpty()) {
       throw new IllegalStateException(
           "the node that answered had no other node count the bundle; upgrade it, and try again");
@@ -87,7 +169,7 @@ public final class BundleCommand extends ClientCommand {
             ? null
             : CheckpointCommand.growth(
                 client, kept.unverified().size(), bundle.signed().unverified().size());
-    return bundle.with(bundle.signed(), growth);
+    return witnessed(client, bundle.with(bundle.signed(), growth));
   }
 
   private Bundle witnessed(FencelineClient client, Bundle bundle) {

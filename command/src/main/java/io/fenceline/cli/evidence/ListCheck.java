@@ -1,5 +1,6 @@
 package io.fenceline.cli.evidence;
 
+import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.VerificationException;
@@ -18,7 +19,7 @@ record ListCheck(String file, boolean verified, String signedBy, ListSummary lis
         throw new IllegalArgumentException(
             "there is no " + proofFile + " beside it; only a receipt's or a case's list has one");
       }
-      ListStatement.Signed proof = ListStatement.Signed.read(VerifyCommand.read(proofFile));
+      ListStatement.Signed proof = ListStatement.Signed.read(EvidenceFiles.start(proofFile));
       ListSummary.Counter counter = new ListSummary.Counter();
       ListFile.read(file, verifier.verifyPages(proof).of().kind(), counter);
       ListStatement statement = verifier.verify(proof, counter.rows());

@@ -4,19 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
+import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.Exit;
-import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import io.fenceline.receipt.WeakGuards;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,9 +58,9 @@ public final class VerifyCommand extends BaseCommand {
     files = RollCallFiles.without(files).stream().filter(file -> !proofs.contains(file)).toList();
     Exit exit = Exit.DONE;
     for (Path file : files) {
-      byte[] bytes = read(file);
+      byte[] bytes = EvidenceFiles.start(file);
       boolean verified =
-          BundleFile.isBundle(bytes)
+          EvidenceFiles.isBundle(bytes)
               ? checkBundle(verifier, file, bytes)
               : ListFile.isList(bytes)
                   ? checkList(verifier, file)
@@ -107,7 +105,9 @@ public final class VerifyCommand extends BaseCommand {
       Receipt receipt = verifier.verify(bytes);
       reading = RollCallFiles.beside(file);
       RollCall call =
-          Files.exists(reading) ? verifier.verifyRollCall(read(reading), receipt) : null;
+          Files.exists(reading)
+              ? verifier.verifyRollCall(EvidenceFiles.start(reading), receipt)
+              : null;
       String signedBy = verifier.signatures(requireNonNull(receipt.proof()).signed()).describe();
       Receipt compact = receipt.with(null, null);
       Verdict verdict = new Verdict(file.toString(), true, null, compact, call, signedBy);
@@ -123,12 +123,6 @@ public final class VerifyCommand extends BaseCommand {
         new Verdict(file.toString(), false, cause.getMessage(), null, null, null),
         () -> Printable.of("NOT VERIFIED " + file + ": " + cause.getMessage()));
     return false;
-  }
-
-  static byte[] read(Path file) throws IOException {
-    try (InputStream bytes = Files.newInputStream(file)) {
-      return bytes.readNBytes(ReceiptJson.MAX_BYTES + 1);
-    }
   }
 
   private String describe(Verdict verdict, Receipt receipt) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.cli.bulk.BatchSplitter;
+import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
@@ -22,13 +23,11 @@ import io.fenceline.receipt.HoldStep;
 import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -236,10 +235,10 @@ final class Replay {
   }
 
   private void read(Verifier verifier, Path file) throws IOException, VerificationException {
-    byte[] bytes;
-    try (InputStream in = Files.newInputStream(file)) {
-      bytes = in.readNBytes(ReceiptJson.MAX_BYTES + 1);
-    }
+    EvidenceFiles.forEachPart(file, EvidenceFiles.start(file), bytes -> read(verifier, bytes));
+  }
+
+  private void read(Verifier verifier, byte[] bytes) throws VerificationException {
     if (BundleFile.isBundle(bytes)) {
       for (Revoke one : new BundleVerifier(verifier).verify(bytes).evidence().revokes()) {
         add(one);

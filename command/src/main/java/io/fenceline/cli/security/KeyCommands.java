@@ -4,16 +4,16 @@ import com.google.common.collect.Maps;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
+import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TextTable;
 import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,21 +128,32 @@ public final class KeyCommands {
     }
 
     private static KeyFile withSignersOf(KeyFile keys, Path export) throws IOException {
-      try (InputStream in = Files.newInputStream(export)) {
-        byte[] bytes = in.readNBytes(ReceiptJson.MAX_BYTES + 1);
-        if (BundleFile.isBundle(bytes)) {
-          var bundle = BundleFile.read(bytes);
-          return keys.listing(bundle.signed().endorsement())
-              .listing(bundle.witnessed().endorsement());
+      List<String> endorsements = new ArrayList<>();
+      try {
+        EvidenceFiles.forEachPart(
+            export,
+            EvidenceFiles.start(export),
+            bytes -> endorsements.addAll(endorsementsIn(bytes)));
+        KeyFile listed = keys;
+        for (String endorsement : endorsements) {
+          listed = listed.listing(endorsement);
         }
-        Proof proof = ReceiptJson.read(bytes).proof();
-        if (proof == null) {
-          throw new IllegalArgumentException("it has no proof");
-        }
-        return keys.listing(proof.endorsement());
-      } catch (IllegalArgumentException e) {
+        return listed;
+      } catch (IllegalArgumentException | VerificationException e) {
         throw new IllegalArgumentException(export + ": " + e.getMessage(), e);
       }
+    }
+
+    private static List<String> endorsementsIn(byte[] export) {
+      if (BundleFile.isBundle(export)) {
+        var bundle = BundleFile.read(export);
+        return List.of(bundle.signed().endorsement(), bundle.witnessed().endorsement());
+      }
+      Proof proof = ReceiptJson.read(export).proof();
+      if (proof == null) {
+        throw new IllegalArgumentException("it has no proof");
+      }
+      return List.of(proof.endorsement());
     }
   }
 

@@ -912,6 +912,13 @@ paths:
         Give `case`, `from` or both. It waits for the revokes' seals and roll calls, and logs a manifest
         of the bundle under the token's name. With no such revoke it is 404, and with over 200,000 it is 413.
       security: [token: [audit]]
+      parameters:
+        - name: limit
+          in: query
+          description: |
+            Asks for the first part of a large selection. If it has more than about so many revokes, the `until` in the
+            bundle's manifest is earlier than the one asked for. Ask for the next part with that time as `from`.
+          schema: { type: integer, minimum: 1, maximum: 200000 }
       requestBody:
         required: true
         content:

@@ -6,6 +6,7 @@ import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.time.temporal.ChronoUnit.MICROS;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.fenceline.api.Role;
 import io.fenceline.api.http.ApiCall;
@@ -14,6 +15,7 @@ import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.history.History;
+import io.fenceline.history.Query;
 import io.fenceline.protocol.pb.Manifest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Bundle;
@@ -21,10 +23,13 @@ import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.Evidence;
 import io.fenceline.receipt.Manifest.Selection;
 import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Tally;
+import io.fenceline.receipt.Target;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +57,8 @@ public record BundleEndpoints(
   private static final int ROLL_CALL_WAIT_MILLIS = 2_000;
   private static final int RETRY_MILLIS = 500;
 
+  private static final Target ANY = new Target("", "", "");
+
   private record Gathered(Evidence evidence, Evidence.Findings findings) {}
 
   private record Proven(Bundle bundle, Tally tally) {}
@@ -66,21 +73,47 @@ public record BundleEndpoints(
 
   public List<Endpoint> all() {
     return List.of(
-        Endpoint.of("POST /v1/bundles", Set.of(Role.AUDIT), RequestKind.BUNDLE, this::export));
+        Endpoint.of(
+            "POST /v1/bundles?limit", Set.of(Role.AUDIT), RequestKind.BUNDLE, this::export));
   }
 
   private Future<Reply> export(ApiCall call) {
+    long limit = call.parameters().number("limit", 1, Evidence.MAX_REVOKES, Long.MAX_VALUE);
     return call.body()
         .map(body -> selection(RequestReader.fields(body, List.of("case", "from", "until"))))
-        .compose(of -> exportInTurn(call, of));
+        .compose(of -> exportInTurn(call, of, limit));
   }
 
-  private Future<Reply> exportInTurn(ApiCall call, Selection of) {
+  private Future<Reply> exportInTurn(ApiCall call, Selection of, long limit) {
     CompletableFuture<Void> ended = new CompletableFuture<>();
     return call.await(latest.getAndSet(ended))
         .compose(_ -> receipts.upToDate(call))
-        .compose(_ -> export(call, of, receipts.history().position()))
+        .compose(_ -> call.offload(worker, () -> firstPart(of, limit)))
+        .compose(part -> export(call, part, receipts.history().position()))
         .andThen(_ -> ended.complete(null));
+  }
+
+  /**
+   * Ends a selection at a revoke that comes after about so many. Both sides of that cut have some,
+   * and no request is split, since its revokes share their time.
+   */
+  private Selection firstPart(Selection of, long limit) {
+    Instant earliest = Instant.MAX;
+    long count = 0;
+    for (Long after = 0L; after != null && limit < Long.MAX_VALUE; ) {
+      List<Revoke> page = new ArrayList<>();
+      Query query =
+          new Query(ANY, of.caseReference(), of.from(), of.until(), after, Query.MAX_LIMIT);
+      after = receipts.history().revokes(query, Long.MAX_VALUE, page::add);
+      for (Revoke revoke : page) {
+        Instant accepted = revoke.accepted().latest();
+        if (++count > limit && accepted.isAfter(earliest)) {
+          return new Selection(of.caseReference(), of.from(), accepted);
+        }
+        earliest = Comparators.min(earliest, accepted);
+      }
+    }
+    return of;
   }
 
   private Future<Reply> export(ApiCall call, Selection of, long through) {
@@ -169,7 +202,7 @@ public record BundleEndpoints(
     try {
       return work.get();
     } catch (IllegalArgumentException e) {
-      throw TOO_LARGE.because(e.getMessage() + "; export it in parts, by time");
+      throw TOO_LARGE.because(e.getMessage() + "; export it in parts, as 'fenceline bundle' does");
     }
   }
 }

@@ -21,6 +21,7 @@ public final class StaticFiles {
         file("openapi.yaml", "application/yaml"),
         file("console/console.css", "text/css; charset=utf-8"),
         file("console/main.js", SCRIPT),
+        file("console/affected.js", SCRIPT),
         file("console/api.js", SCRIPT),
         file("console/case.js", SCRIPT),
         file("console/dialog.js", SCRIPT),

@@ -31,6 +31,9 @@
  * @typedef {Pick<Receipt, "id" | "target" | "known">} Miss
  * @typedef {{revokes: number, pending: number, ended: number, ended_nothing: Miss[], last_stale?: string,
  *   most_absent: number, fully_guarded?: boolean, through: number, more: boolean}} CaseSummary
+ * @typedef {{app?: string, receipt?: string, case?: string}} ListOf
+ * @typedef {{receipt?: number, patient: string, app: string, scope: string, perhaps?: boolean}} AffectedGrant
+ * @typedef {{grants: AffectedGrant[], next?: string, total?: number, exact?: boolean, proof?: object}} AffectedPage
  * @typedef {{receipt?: number, text: string}} Remark
  * @typedef {{state: "live" | "held" | "to_be_revoked" | "revoked", granted_again: boolean, caveat?: string,
  *   reasons: Remark[], endings: Remark[]}} GrantStatus
@@ -149,6 +152,10 @@ export const grantHistory = async (patient, app) =>
 /** @param {object} selection @param {number} after @returns {Promise<CaseSummary>} */
 export const caseSummary = async (selection, after) =>
   (await ask("v1/cases/summary", { ...selection, after }, SLOW_TIMEOUT_MILLIS)).json();
+
+/** @param {ListOf} of @param {string | undefined} after @returns {Promise<AffectedPage>} */
+export const affected = async (of, after) =>
+  (await ask("v1/affected", { ...of, receipt: of.receipt && Number(of.receipt), after }, SLOW_TIMEOUT_MILLIS)).json();
 
 /** @param {object} selection @returns {Promise<Blob>} */
 export const bundle = async (selection) => (await ask("v1/bundles", selection, SLOW_TIMEOUT_MILLIS)).blob();

@@ -1,5 +1,6 @@
 // Signs in, and keeps the page current or says that it is not.
 
+import { drawAffected, forgetAffected, startAffected } from "./affected.js";
 import * as api from "./api.js";
 import { closeDialog, startDialog } from "./dialog.js";
 import { byId, codeOf, counted, messageOf, show, toned } from "./dom.js";
@@ -59,6 +60,7 @@ function draw() {
   drawPace(status, current, latest.page?.receipts ?? [], current ? (latest.error ?? "") : "");
   drawFleet(status, current);
   drawHolds(status, current);
+  drawAffected();
   drawReceipts(status, current);
 }
 
@@ -95,6 +97,7 @@ function expire() {
     trustedUntil = Infinity;
     closeDialog();
     forgetHolds();
+    forgetAffected();
     forgetReceipts();
     draw();
   }
@@ -104,6 +107,7 @@ function expire() {
 function forgetEverything() {
   api.useToken("");
   closeDialog();
+  if (main.isConnected) forgetAffected();
   main.remove();
 }
 
@@ -151,6 +155,7 @@ byId("sign-out").onclick = () => signOut("");
 show("sign-in-error", sessionStorage.getItem("why") ?? "");
 sessionStorage.removeItem("why");
 startDialog();
+startAffected();
 startHolds(() => {
   answeredAt = Date.now();
   trustedUntil = answeredAt + TRUSTED_MILLIS;

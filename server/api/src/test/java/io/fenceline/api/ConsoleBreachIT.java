@@ -1,0 +1,128 @@
+package io.fenceline.api;
+
+import static io.fenceline.api.Browser.soon;
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.receipt.AffectedGrant;
+import io.fenceline.receipt.ListDigest;
+import io.fenceline.receipt.ListStatement;
+import io.fenceline.receipt.Verifier;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An officer's day in the console, from a suspicion to the list of whom to notify. */
+@Timeout(180)
+class ConsoleBreachIT {
+  private Cluster cluster;
+  private FencelineClient client;
+  private Browser browser;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws Exception {
+    cluster = Cluster.start(directory, 1);
+    client = cluster.client(cluster.files.profile());
+    browser = cluster.closing(new Browser());
+    String token = cluster.profile("officer", Role.AUDIT, Role.REVOKE, Role.ADMIN).token();
+    browser.signIn(cluster.files.config("n1"), token);
+    browser.shows("#cluster", "leader");
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void previewHoldCountRevokeAndSave(@TempDir Path downloads) throws Exception {
+    browser.devTools(
+        "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", "" + downloads));
+    List<Grant> grants =
+        List.of(
+            Grant.of("007", "diary", "labs"),
+            Grant.of("=1+\"1\"", "diary", "labs"),
+            Grant.of("Zo\u00eb", "diary", "labs"),
+            Grant.of("Zo\u00eb", "diary", "meds"));
+    await(client.grantBatch(grants, false));
+    await(client.grant(Grant.of("bystander", "ward", "labs")));
+
+    list("app", "diary", "#count-list");
+    browser.shows("#affected-state", "The app has 4 grants of 3 patients", "not signed");
+
+    Map.of("app", "diary", "case", "B/1", "reason", "suspected")
+        .forEach((name, text) -> browser.find("[name=hold-" + name + "]").sendKeys(text));
+    browser.find("#place-hold button").click();
+    agreeAndCloseTheReceipt();
+    list("receipt", "1", "#count-list");
+    browser.shows("#affected-state", "The hold stopped 4 grants of 3 patients, and ended none");
+
+    browser.click("[aria-label='Bar hold 1']");
+    agreeAndCloseTheReceipt();
+    list("case", "B/1", "#save-list");
+    browser.shows("#affected-state", "It ended 4 grants of 3 patients", "is exact", "Saved");
+    browser.screenshot("console-breach");
+
+    Path proof = downloads.resolve("affected-case-B-1.csv.proof");
+    soon(() -> assertThat(proof).isNotEmptyFile());
+    soon(() ->
+        assertThat(Files.readString(downloads.resolve("affected-case-B-1.csv")))
+            .isEqualTo(
+                """
+                \ufeffreceipt,patient,app,scope,status\r
+                "2","'007","diary","labs","ended"\r
+                "2","'=1+""1""\","diary","labs","ended"\r
+                "2","Zo\u00eb","diary","labs","ended"\r
+                "2","Zo\u00eb","diary","meds","ended"\r
+                """));
+    ListDigest digest = new ListDigest(ListDigest.Rows.NONE);
+    grants.stream()
+        .map(Grant::target)
+        .forEach(t -> digest.add(new AffectedGrant(2, t.patient(), t.app(), t.scope(), false)));
+    Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
+    ListStatement.Signed signed = ListStatement.Signed.read(Files.readAllBytes(proof));
+    assertThat(verifier.verify(signed, digest.rows()).isExact()).isTrue();
+  }
+
+  @Test
+  void aListOfSeveralPagesIsCountedWholeAndAWrongOneSaysWhy() {
+    for (int batch = 0; batch < 6; batch++) {
+      await(
+          client.grantBatch(
+              IntStream.range(batch * 10_000, (batch + 1) * 10_000)
+                  .mapToObj(i -> Grant.of("p" + i / 2, "diary", "scope-" + i % 2))
+                  .toList(),
+              false));
+    }
+
+    list("app", "diary", "#count-list");
+    browser.shows("#affected-state", "The app has 60,000 grants of 30,000 patients");
+    browser.find("[name=list-case]").sendKeys("B-2");
+    assertThat(browser.text("#affected-state")).isEmpty();
+    browser.click("#count-list");
+    browser.shows("#affected-state", "Name one app, one receipt or one case");
+    list("case", "B-2", "#save-list");
+    browser.shows("#affected-state", "Cannot list them", "spelled exactly");
+  }
+
+  private void list(String field, String text, String button) {
+    browser.driver.executeScript("document.getElementById('affected').reset()");
+    browser.find("[name=list-" + field + "]").sendKeys(text);
+    browser.click(button);
+  }
+
+  private void agreeAndCloseTheReceipt() {
+    soon(() -> browser.driver.switchTo().alert().accept());
+    soon(() -> assertThat(browser.receiptPage()).isNotEmpty());
+    browser.click("#close");
+  }
+}

@@ -129,7 +129,8 @@ class MixedReleasesTest {
       messages.add(PeerMessage.parseFrom(bytes));
     }
     assertThat(messages)
-        .allMatch(each -> each.getVersion() == older && each.getFromAgentsCount() == 0);
+        .allMatch(each ->
+            each.getVersion() == older && each.getFromAgentsCount() + each.getRenewalsCount() == 0);
     assertThat(messages).noneMatch(PeerMessage::hasCall);
   }
 

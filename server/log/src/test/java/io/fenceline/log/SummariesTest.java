@@ -12,6 +12,8 @@ import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.RenewalRequests;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.Summary;
@@ -168,6 +170,35 @@ class SummariesTest extends OnOneNode {
     node.pass(1);
     assertThat(sent).hasSize(2);
     assertThat(summary().getList().getTablesCount()).isEqualTo(HOSTS);
+  }
+
+  @Test
+  void requestsForLeasesLeaveTogetherAndOnceAndNameOnlyTheHostsThatAsked() {
+    List<PeerMessage> all = new ArrayList<>();
+    node.peers = (_, bytes) -> all.add(assertDoesNotThrow(() -> PeerMessage.parseFrom(bytes)));
+    long position = applyRevoke();
+    for (int i = 0; i < 4; i++) {
+      var renew = Renew.newBuilder().setRequest(100 + i).setPosition(position);
+      renew.setTrouble(i == 3 ? "its clock is slow" : "");
+      node.core.received(fleet.get(i), FromAgent.newBuilder().setRenew(renew).build());
+    }
+    fleet.forEach(agent -> report(agent, clean(position)));
+    assertThat(all).as("with the round's summary").hasSize(1);
+    node.pass(1_000);
+
+    assertThat(all)
+        .flatMap(PeerMessage::getRenewalsList)
+        .containsExactly(
+            RenewalRequests.newBuilder()
+                .setShared(Renew.newBuilder().setPosition(position))
+                .addAllTables(List.of(1, 2, 3))
+                .addAllIncarnations(List.of(1, 1, 1))
+                .addAllRequests(List.of(100L, 101L, 102L))
+                .build());
+    assertThat(all)
+        .flatMap(PeerMessage::getFromAgentsList)
+        .map(whole -> whole.getMessage().getRenew().getRequest())
+        .containsExactly(103L);
   }
 
   private Summary summary() {

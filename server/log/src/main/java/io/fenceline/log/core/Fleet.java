@@ -22,6 +22,7 @@ import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.PeerMessageOrBuilder;
+import io.fenceline.protocol.pb.RenewalRequests;
 import io.fenceline.protocol.pb.Renewals;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Sealed;
@@ -110,7 +111,7 @@ final class Fleet {
     if (message.getListsWantedCount() > 0) {
       forwarder.sendLists(message.getListsWantedList()::contains);
     }
-    if (message.getFromAgentsCount() > 0) {
+    if (message.getFromAgentsCount() + message.getRenewalsCount() > 0) {
       followerFedNanos = clock.bootNanos();
     }
     if (message.getReached() != 0) {
@@ -218,21 +219,23 @@ final class Fleet {
   }
 
   void renewed(Renewals renewals, long nowNanos) {
+    Lease.Builder lease =
+        Lease.newBuilder()
+            .setPosition(ledger.position())
+            .setNeedsHolds(ledger.holds().mustBeKnown())
+            .setClockId(clockId)
+            .setClockNanos(nowNanos)
+            .setClockAtFault(log.isClockAtFault());
     for (int i = 0; i < renewals.getTablesCount(); i++) {
       HostState table = hosts.get(renewals.getTables(i));
       if (table != null && Registry.isServedBy(table.row(), renewals.getIncarnations(i))) {
         table.renewed(ledger.position(), nowNanos);
         agents.sendLease(
             TableKey.of(table.row()),
-            Lease.newBuilder()
+            lease
                 .setIncarnation(renewals.getIncarnations(i))
                 .setRequest(renewals.getRequests(i))
-                .setPosition(ledger.position())
-                .setRosterVersion(table.row().getVersion())
-                .setNeedsHolds(ledger.holds().mustBeKnown())
-                .setClockId(clockId)
-                .setClockNanos(nowNanos)
-                .setClockAtFault(log.isClockAtFault()));
+                .setRosterVersion(table.row().getVersion()));
       }
     }
   }
@@ -270,6 +273,21 @@ final class Fleet {
             gathered.getClean(),
             (table, incarnation, report) -> reported(parent, table, incarnation, report));
     gathered.getFromAgentsList().forEach(this::fromAgent);
+    Leader leader = leading.get();
+    if (leader != null) {
+      gathered.getRenewalsList().forEach(requests -> renew(leader.renewer(), requests));
+    }
+  }
+
+  private void renew(Renewer renewer, RenewalRequests asked) {
+    long nowNanos = clock.bootNanos();
+    for (int i = 0; i < asked.getTablesCount(); i++) {
+      HostState host = hosts.get(asked.getTables(i));
+      if (host != null) {
+        renewer.renew(
+            host, asked.getIncarnations(i), asked.getRequests(i), asked.getShared(), nowNanos);
+      }
+    }
   }
 
   private void summarised(String parent, List<Summary> summaries) {
@@ -304,7 +322,14 @@ final class Fleet {
     HostState table = hosts.get(TableKey.of(from));
     Leader leader = leading.get();
     if (message.hasRenew() && table != null && leader != null) {
-      leader.renewer().renew(table, from.getIncarnation(), message.getRenew(), clock.bootNanos());
+      leader
+          .renewer()
+          .renew(
+              table,
+              from.getIncarnation(),
+              message.getRenew().getRequest(),
+              message.getRenew(),
+              clock.bootNanos());
       hosts.noteKills(message.getRenew(), clock.bootNanos());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
       foreignTables.joined(from.getHost());

@@ -34,6 +34,7 @@ final class PeerVersions {
         ? message
         : message.toBuilder()
             .clearSummaries()
+            .clearRenewals()
             .clearReports()
             .clearClean()
             .clearFromAgents()

@@ -46,8 +46,12 @@ final class Renewer {
     lastEntryNanos = nowNanos - LONGEST_ROUTINE_SPACING_NANOS;
   }
 
-  /** An agent that can send but not hear falls behind, is turned down, and so gets fenced. */
-  void renew(HostState table, int incarnation, Renew renew, long nowNanos) {
+  /**
+   * An agent that can send but not hear falls behind, is turned down, and so gets fenced.
+   *
+   * @param renew all but the request's name, which many hosts' requests may share
+   */
+  void renew(HostState table, int incarnation, long request, Renew renew, long nowNanos) {
     if (!Registry.isServedBy(table.row(), incarnation)) {
       return;
     }
@@ -65,7 +69,7 @@ final class Renewer {
       table.deadlineKills(renew.getDeadlineKills());
       table.site(renew.getSite());
       allRoutine &= table.hasRenewedWithin(ROUTINE_NANOS, nowNanos);
-      renewals.put(table, new Asked(incarnation, renew.getRequest()));
+      renewals.put(table, new Asked(incarnation, request));
     }
   }
 

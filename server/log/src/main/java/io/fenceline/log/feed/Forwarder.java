@@ -37,6 +37,7 @@ public final class Forwarder {
   private final Ledger ledger;
   private final Consumer<PeerMessage.Builder> toLeader;
   private final ReportSummary clean = new ReportSummary();
+  private final GatheredRenewals renewals = new GatheredRenewals();
   private final List<TableReport> exceptions = new ArrayList<>();
   private final List<AgentMessage> others = new ArrayList<>();
 
@@ -65,6 +66,10 @@ public final class Forwarder {
 
   void add(Session from, FromAgent message, long nowNanos) {
     if (!admits(from, nowNanos)) {
+      return;
+    }
+    if (message.hasRenew() && renewals.add(from.tableNumber(ledger), from, message.getRenew())) {
+      added(message.getSerializedSize(), nowNanos);
       return;
     }
     if (message.hasAmend() && from.seat != null) {
@@ -222,11 +227,17 @@ public final class Forwarder {
     }
     tallies.values().removeIf(Tally::isEmpty);
     message.addAllReports(exceptions).addAllFromAgents(others);
+    renewals.moveTo(message);
     if (!clean.isEmpty()) {
       message.setClean(clean.take());
     }
     boolean hasNews =
-        message.hasClean() || message.getSummariesCount() + exceptions.size() + others.size() > 0;
+        message.hasClean()
+            || message.getSummariesCount()
+                    + message.getRenewalsCount()
+                    + exceptions.size()
+                    + others.size()
+                > 0;
     exceptions.clear();
     others.clear();
     bytes = 0;

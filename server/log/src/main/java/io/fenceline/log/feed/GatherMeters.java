@@ -40,6 +40,7 @@ public final class GatherMeters {
   private final Counter summaries;
   private final Counter listedHosts;
   private final Counter reports;
+  private final Counter renewals;
   private final Counter requests;
   private final Map<String, Timer> followerHops = new HashMap<>();
   private final Map<String, Counter> lastParents = new HashMap<>();
@@ -59,6 +60,7 @@ public final class GatherMeters {
     summaries = meters.counter(RECEIVED, "kind", "summary");
     listedHosts = meters.counter(RECEIVED, "kind", "listed_host");
     reports = meters.counter(RECEIVED, "kind", "report");
+    renewals = meters.counter(RECEIVED, "kind", "renewals");
     requests = meters.counter(RECEIVED, "kind", "request");
     hostsHop = hop("hosts", self);
     lastHosts = MultiGauge.builder("fenceline.gather.last.host.share").register(meters);
@@ -89,6 +91,7 @@ public final class GatherMeters {
       listedHosts.increment(summary.getList().getTablesCount());
     }
     reports.increment(gathered.getReportsCount() + gathered.getClean().getSendersCount());
+    renewals.increment(gathered.getRenewalsCount());
     requests.increment(gathered.getFromAgentsCount());
   }
 

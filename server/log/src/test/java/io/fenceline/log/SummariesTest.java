@@ -98,13 +98,13 @@ class SummariesTest extends OnOneNode {
   }
 
   @Test
-  void aHostWhoseComponentsDoNotAnswerIsExceptedBeforeARollCallCouldBlameTheOthers() {
+  void aHostWhoseComponentsDoNotAnswerIsExceptedAtTheRollCallsTimeout() {
     long position = applyRevoke();
     answerButForOne(position);
     report(fleet.getFirst(), clean(position).setAcknowledgedThrough(0));
     assertThat(summary().getAcknowledgedThrough()).isZero();
 
-    node.pass(410);
+    node.pass(710);
 
     assertThat(summary().getAcknowledgedThrough()).isEqualTo(position);
     assertThat(summary().getExceptedList()).containsExactly(0);

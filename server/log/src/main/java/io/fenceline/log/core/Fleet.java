@@ -190,6 +190,7 @@ final class Fleet {
     }
     long answeredThrough = agents.feeds().answeredThrough();
     meters.answered(answeredThrough, nowNanos);
+    forwarder.noticeLateHosts(agents.feeds().usualNanos(), nowNanos);
     if (knownLeader.equals(self)) {
       forwarder.flush(nowNanos);
     } else {

@@ -2,14 +2,14 @@ package io.fenceline.log.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Multiset;
+import io.fenceline.log.seal.Cohorts;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Laggard;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +44,8 @@ final class TracedRound {
   final long appliedNanos;
   private long lookedNanos;
 
-  /** The hosts that the receipt still waits for, or null before the first look. */
-  private @Nullable List<HostState> awaited;
+  /** Whom the last look waited for, if there was one. A host may count for all of its parent's. */
+  private @Nullable Multiset<HostState> awaited;
 
   private int hostCount;
   private String last = "";
@@ -103,18 +103,25 @@ final class TracedRound {
 
   private void look(HostStates hosts, long nowNanos) {
     lookedNanos = nowNanos;
-    if (awaited == null) {
-      awaited = new ArrayList<>(hosts.all());
-      awaited.removeIf(host -> host.expiredThrough(nowNanos) >= position);
-      hostCount = awaited.size();
-    }
-    if (!awaited.isEmpty()) {
-      HostState one = awaited.getFirst();
-      int before = awaited.size();
-      awaited.removeIf(host -> isDoneWith(host, nowNanos));
-      last = awaited.isEmpty() ? name(one, before - 1) : last;
-    }
     long ageNanos = nowNanos - appliedNanos;
+    long sinceHalfNanos = ageNanos - nanos.getOrDefault(Phase.HALF_OF_HOSTS, ageNanos);
+    Cohorts cohorts = hosts.cohorts();
+    Multiset<HostState> before = awaited;
+    boolean singly = sinceHalfNanos >= SlowHosts.LATE_NANOS / 2;
+    awaited = cohorts.awaited(position, singly, host -> isAwaited(host, nowNanos));
+    if (before == null) {
+      hostCount = cohorts.followers();
+      for (HostState host : cohorts.apart()) {
+        hostCount += host.expiredThrough(nowNanos) < position ? 1 : 0;
+      }
+    } else if (awaited.isEmpty() && !before.isEmpty()) {
+      last = name(before.iterator().next(), before.size() - 1);
+    }
+    if (before != null && sinceHalfNanos >= SlowHosts.LATE_NANOS) {
+      before.elementSet().stream()
+          .filter(host -> before.count(host) == 1 && !isAwaited(host, nowNanos))
+          .forEach(host -> late.put(host.row().getNumber(), ageNanos));
+    }
     if (awaited.size() <= hostCount / 2) {
       nanos.putIfAbsent(Phase.HALF_OF_HOSTS, ageNanos);
     }
@@ -126,16 +133,8 @@ final class TracedRound {
     }
   }
 
-  /** It also notes the host's time, if that is late. */
-  private boolean isDoneWith(HostState host, long nowNanos) {
-    if (!hasStopped(host) && host.expiredThrough(nowNanos) < position) {
-      return false;
-    }
-    long ageNanos = nowNanos - appliedNanos;
-    if (ageNanos - nanos.getOrDefault(Phase.HALF_OF_HOSTS, ageNanos) >= SlowHosts.LATE_NANOS) {
-      late.put(host.row().getNumber(), ageNanos);
-    }
-    return true;
+  private boolean isAwaited(HostState host, long nowNanos) {
+    return !hasStopped(host) && host.expiredThrough(nowNanos) < position;
   }
 
   private boolean hasStopped(HostState host) {

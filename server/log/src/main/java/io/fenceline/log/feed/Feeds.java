@@ -104,6 +104,11 @@ public final class Feeds {
     return primaries.answeredThrough();
   }
 
+  /** How long a receipt usually takes, from the revoke's entry to the seal's. */
+  public long usualNanos() {
+    return overdue.usualNanos();
+  }
+
   public boolean hasPrimaries() {
     return !primaries.isEmpty();
   }

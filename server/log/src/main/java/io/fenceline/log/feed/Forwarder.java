@@ -180,17 +180,17 @@ public final class Forwarder {
   public void step(long nowAnsweredThrough, long nowNanos) {
     boolean roundIsOver = nowAnsweredThrough > answeredThrough;
     answeredThrough = nowAnsweredThrough;
-    noticeLateHosts(nowNanos);
     if (waiting && (roundIsOver || nanosUntilDue(nowNanos) <= 0)) {
       sentNanos = nowNanos;
       send(nowNanos);
     }
   }
 
-  private void noticeLateHosts(long nowNanos) {
+  /** Call this in each step, with how long a receipt usually takes, before the rest. */
+  public void noticeLateHosts(long usualNanos, long nowNanos) {
     steppedNanos = nowNanos;
     for (Tally tally : tallies.values()) {
-      if (tally.isOverdue(nowNanos)) {
+      if (tally.isOverdue(usualNanos, nowNanos)) {
         begin(nowNanos);
         urgent = true;
       }
@@ -211,7 +211,6 @@ public final class Forwarder {
 
   /** Sends what it has, if anything. */
   public void flush(long nowNanos) {
-    noticeLateHosts(nowNanos);
     if (waiting) {
       send(nowNanos);
     }

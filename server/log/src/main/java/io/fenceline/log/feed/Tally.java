@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.pacing.DelayedPosition;
+import io.fenceline.log.seal.RollCaller;
 import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Report;
@@ -24,12 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tally {
   /**
-   * A host is late that lacks what another reported this long ago. Its backup may then be faster.
+   * A host is late if it lacks what another reported as long ago as a receipt usually takes, within
+   * these limits. Its backup feeds it about then, and that report must not wait for this parent.
    */
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(25);
+  private static final long LEAST_LATE_NANOS = MILLISECONDS.toNanos(25);
 
-  /** Guards answer with each lease, every 250 ms. A roll call names the silent after 700 ms. */
-  private static final long ANSWER_LATE_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MOST_LATE_NANOS = MILLISECONDS.toNanos(150);
 
   /** A summary may be lost, so it is repeated this often while hosts report. */
   private static final long REPEAT_NANOS = MILLISECONDS.toNanos(100);
@@ -146,9 +147,13 @@ final class Tally {
   }
 
   /** Whether a summary should leave although no host has spoken. */
-  boolean isOverdue(long nowNanos) {
-    due.advance(furthest, LATE_NANOS, nowNanos);
-    answerDue.advance(ledger.position(), ANSWER_LATE_NANOS, nowNanos);
+  boolean isOverdue(long usualNanos, long nowNanos) {
+    due.advance(furthest, Math.clamp(usualNanos, LEAST_LATE_NANOS, MOST_LATE_NANOS), nowNanos);
+    answerDue.advance(ledger.position(), RollCaller.TIMEOUT_NANOS, nowNanos);
+    return isOverdue();
+  }
+
+  private boolean isOverdue() {
     return listWanted
         || due.get() > summary.getThrough()
         || answerDue.get() > summary.getAcknowledgedThrough();
@@ -156,7 +161,7 @@ final class Tally {
 
   /** Passes on the excepted hosts' reports, and returns a summary unless it would tell nothing. */
   @Nullable Summary take(long nowNanos) {
-    if (!isOverdue(nowNanos) && !heard) {
+    if (!isOverdue() && !heard) {
       return null;
     }
     heard = false;

@@ -4,7 +4,6 @@ import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Summary;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -63,7 +62,7 @@ final class Cohort {
   private Summary summary = Summary.getDefaultInstance();
   private long heardNanos;
 
-  /** Where the last search for a host that stands for the others ended. */
+  /** Where the last search for a follower ended. */
   private int witness;
 
   Cohort(Summary withList, long nowNanos) {
@@ -115,20 +114,23 @@ final class Cohort {
     return places;
   }
 
-  /** Adds one follower that passes the test, or else all of them. The same one usually does. */
-  void addOneOrAll(Predicate<HostState> standsForAll, Collection<HostState> to) {
-    List<HostState> all = new ArrayList<>();
+  /** A follower that passes the test. The last one found usually does so again. */
+  @Nullable HostState find(Predicate<HostState> test) {
     for (int left = places.size(); left > 0; left--) {
       HostState host = places.get(witness).host;
-      if (host != null && standsForAll.test(host)) {
-        to.add(host);
-        return;
-      }
-      if (host != null) {
-        all.add(host);
+      if (host != null && test.test(host)) {
+        return host;
       }
       witness = (witness + 1) % places.size();
     }
-    to.addAll(all);
+    return null;
+  }
+
+  void forEachFollower(Consumer<HostState> action) {
+    for (Place place : places) {
+      if (place.host != null) {
+        action.accept(place.host);
+      }
+    }
   }
 }

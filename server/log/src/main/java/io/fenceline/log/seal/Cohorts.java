@@ -1,5 +1,7 @@
 package io.fenceline.log.seal;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceline.protocol.pb.Summary;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +117,8 @@ public final class Cohorts {
     return byParent.values();
   }
 
-  Set<HostState> apart() {
+  /** The hosts that no parent answers for. */
+  public Set<HostState> apart() {
     return apart;
   }
 
@@ -127,8 +132,40 @@ public final class Cohorts {
   List<HostState> deciding(BiPredicate<HostState, Summary> standsForAll) {
     List<HostState> deciding = new ArrayList<>(apart);
     for (Cohort cohort : byParent.values()) {
-      cohort.addOneOrAll(host -> standsForAll.test(host, cohort.summary()), deciding);
+      HostState one = cohort.find(host -> standsForAll.test(host, cohort.summary()));
+      if (one == null) {
+        cohort.forEachFollower(deciding::add);
+      } else {
+        deciding.add(one);
+      }
     }
     return deciding;
+  }
+
+  /** How many hosts their parents answer for. */
+  public int followers() {
+    return byParent.values().stream().mapToInt(Cohort::followers).sum();
+  }
+
+  /**
+   * The hosts that a revoke still waits for.
+   *
+   * @param singly whether to ask about each host of a cohort that is behind. If not, one of them
+   *     counts for all.
+   */
+  public Multiset<HostState> awaited(
+      long position, boolean singly, Predicate<HostState> isAwaited) {
+    Multiset<HostState> awaited = LinkedHashMultiset.create();
+    Consumer<HostState> ask = host -> awaited.add(host, isAwaited.test(host) ? 1 : 0);
+    apart.forEach(ask);
+    for (Cohort cohort : byParent.values()) {
+      HostState one = cohort.summary().getThrough() < position ? cohort.find(isAwaited) : null;
+      if (one != null && singly) {
+        cohort.forEachFollower(ask);
+      } else if (one != null) {
+        awaited.add(one, cohort.followers());
+      }
+    }
+    return awaited;
   }
 }

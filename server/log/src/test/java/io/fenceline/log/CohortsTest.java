@@ -61,17 +61,6 @@ class CohortsTest extends OnOneNode {
   }
 
   @Test
-  void aRollCallWaitsForALaggingParentToSayWhichOfItsHostsIsSilent() {
-    hear(summary(1));
-    node.pass(1_000);
-    assertThat(rollCalls()).isEmpty();
-
-    hear(summary(1).setAcknowledgedThrough(1).addExcepted(2));
-    node.pass(20);
-    assertThat(rollCalls().getLast().getSilentTablesList()).containsExactly(3);
-  }
-
-  @Test
   void anExceptedHostKeepsWhatWasSaidBeforeAndIsWaitedOutForTheRest() {
     node.revoke(NOTES);
     hear(summary(1), summary(2).setAcknowledgedThrough(2).addExcepted(1));

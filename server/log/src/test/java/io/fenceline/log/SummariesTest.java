@@ -98,13 +98,13 @@ class SummariesTest extends OnOneNode {
   }
 
   @Test
-  void aHostWhoseComponentsDoNotAnswerIsExceptedAtTheRollCallsTimeout() {
+  void aHostWhoseComponentsDoNotAnswerIsExceptedBeforeARollCallCouldBlameTheOthers() {
     long position = applyRevoke();
     answerButForOne(position);
     report(fleet.getFirst(), clean(position).setAcknowledgedThrough(0));
     assertThat(summary().getAcknowledgedThrough()).isZero();
 
-    node.pass(710);
+    node.pass(510);
 
     assertThat(summary().getAcknowledgedThrough()).isEqualTo(position);
     assertThat(summary().getExceptedList()).containsExactly(0);

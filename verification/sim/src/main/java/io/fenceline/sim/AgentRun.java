@@ -63,7 +63,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
             program,
             Pace.DEFAULT,
             world.siteOf(host.machine));
-    connections = new Connections(world, this, world.parentsOf(host));
+    connections = new Connections(world, this, world.dialledBy(host));
   }
 
   void input(Input input) {

@@ -260,6 +260,7 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }
+    world.onPeerMessage.accept(parsed);
     world.network.post(
         node.machine,
         other.machine,

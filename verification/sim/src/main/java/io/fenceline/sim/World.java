@@ -2,11 +2,13 @@ package io.fenceline.sim;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -50,6 +52,8 @@ final class World {
     }
   }
 
+  private static final int FEEDERS_OF_A_HOST = 3;
+
   final Timeline time;
   final LeaseTerms terms;
   final Ledger.Retention retention;
@@ -65,7 +69,11 @@ final class World {
   /** Sees all that a log node or a feeder sends down. */
   BiConsumer<Connection, ToAgent> onSent = (_, _) -> {};
 
+  /** Sees all that one log node sends another. */
+  Consumer<PeerMessage> onPeerMessage = _ -> {};
+
   private final int sites;
+  private final boolean wide;
 
   /** Replaced only when the log is made to go back. */
   Receipts receipts = new Receipts();
@@ -78,6 +86,7 @@ final class World {
     this.time = time;
     terms = shape.terms;
     sites = shape.sites;
+    wide = shape.hosts >= 1_000 && shape.feeders >= FEEDERS_OF_A_HOST;
     retention = new Ledger.Retention(shape.recentRevokes, 1_000_000, idleNumbers);
     hangUpNanos = shape.hangUpNanos;
     network = new Network(time);
@@ -125,8 +134,17 @@ final class World {
         .filter(feeder -> siteOf(feeder.machine).equals(siteOf(host.machine)))
         .forEach(feeder -> parents.add(feeder::run));
     Collections.rotate(parents, host.machine.name.hashCode());
+    if (wide) {
+      parents.subList(Math.min(FEEDERS_OF_A_HOST, parents.size()), parents.size()).clear();
+    }
     parents.addAll(logNodes());
     return parents;
+  }
+
+  /** Those that it stays connected to. In a wide fleet, as in a calm real one, only its feeders. */
+  List<Supplier<Connection.Parent>> dialledBy(Host host) {
+    List<Supplier<Connection.Parent>> parents = parentsOf(host);
+    return wide ? parents.subList(0, parents.size() - consensus.nodes.size()) : parents;
   }
 
   List<Machine> logMachines() {

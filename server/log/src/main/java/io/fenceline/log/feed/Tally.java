@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.pacing.DelayedPosition;
-import io.fenceline.log.seal.RollCaller;
 import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Report;
@@ -31,6 +30,12 @@ final class Tally {
   private static final long LEAST_LATE_NANOS = MILLISECONDS.toNanos(25);
 
   private static final long MOST_LATE_NANOS = MILLISECONDS.toNanos(150);
+
+  /**
+   * Guards answer with each lease, every 250 ms. A roll call names the silent after 700 ms, and by
+   * then the leader must know that the others of this summary are not among them.
+   */
+  private static final long ANSWER_LATE_NANOS = MILLISECONDS.toNanos(500);
 
   /** A summary may be lost, so it is repeated this often while hosts report. */
   private static final long REPEAT_NANOS = MILLISECONDS.toNanos(100);
@@ -149,7 +154,7 @@ final class Tally {
   /** Whether a summary should leave although no host has spoken. */
   boolean isOverdue(long usualNanos, long nowNanos) {
     due.advance(furthest, Math.clamp(usualNanos, LEAST_LATE_NANOS, MOST_LATE_NANOS), nowNanos);
-    answerDue.advance(ledger.position(), RollCaller.TIMEOUT_NANOS, nowNanos);
+    answerDue.advance(ledger.position(), ANSWER_LATE_NANOS, nowNanos);
     return isOverdue();
   }
 

@@ -19,21 +19,13 @@ public final class RollCaller {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(20);
 
   /** An agent that runs has every guard's answer, or has given up on it, within half a second. */
-  public static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
-
-  /**
-   * A summary says only how far its slowest host is. Its parent excepts that host at the timeout,
-   * by its own count, and until that arrives the others must not be called silent.
-   */
-  private static final long SUMMARY_TIMEOUT_NANOS = TIMEOUT_NANOS + MILLISECONDS.toNanos(500);
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
 
   private final Ledger ledger;
   private final HostStates hosts;
 
   /** No host is waited for any longer up to here. A new leader counts from its own start. */
   private final DelayedPosition overdue = new DelayedPosition();
-
-  private final DelayedPosition summaryOverdue = new DelayedPosition();
 
   private long nextPollNanos;
   private long nextCallNanos;
@@ -53,7 +45,6 @@ public final class RollCaller {
     }
     nextPollNanos = nowNanos + POLL_NANOS;
     overdue.advance(ledger.position(), TIMEOUT_NANOS, nowNanos);
-    summaryOverdue.advance(ledger.position(), SUMMARY_TIMEOUT_NANOS, nowNanos);
     if (proposed || nowNanos - nextCallNanos < 0) {
       return null;
     }
@@ -80,8 +71,7 @@ public final class RollCaller {
   }
 
   private long settledThrough(HostState host) {
-    long givenUp = (host.place() == null ? overdue : summaryOverdue).get();
-    return Math.max(Math.max(host.answeredThrough(), host.recalledThrough()), givenUp);
+    return Math.max(Math.max(host.answeredThrough(), host.recalledThrough()), overdue.get());
   }
 
   private long readyThrough(List<HostState> deciding) {

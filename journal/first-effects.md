@@ -12,6 +12,20 @@ One process, fed by a script, showed why. Its first job loaded 104 classes, most
 hundred jobs had 750 methods compiled. Its first abort loaded classes and started threads on the thread that renews the lease. Since 0.5.0 a write to a Unix socket also
 [holds a second permit](bugs/unix-socket-is-read-after-receipt.md), which put the gate's stack walk, a timer and a pool of threads on that path.
 
+## Which release did it
+The same script, two runs for each release in turn, in milliseconds of CPU. The last column is from another script, which gave jobs to two processes of each release in one crowd.
+
+| | job 1 | jobs 1 to 100 | first abort; second | a later job |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 59, 51 | 258, 237 | 32, 22; 7, 9 | 0.38, 0.44 |
+| 0.5.0 | 119, 111 | 381, 351 | 25, 18; 6, 7 | 0.52, 0.53 |
+| 0.5.1, as this work began | 103, 108 | 335, 331 | 18, 17; 9, 9 | 0.53, 0.53 |
+| now | 12, 16 | 107, 84 | 5, 7; 6, 3 | 0.49, 0.50 |
+| now, with no wait for a Unix socket's reader | | | | 0.39, 0.40 |
+
+So 0.4.0 already had most of the surge, and 0.5.0 added half as much again. All of the later jobs' extra cost is the wait for the reader: half for its permit, and half for watching the queue. **I found
+no second step in the components,** although 0.5.1 killed several times as many as 0.5.0. I did not bisect the log. A kill costs a restart of over a second of CPU, so a small difference can grow.
+
 ## The change
 The first `Guard.open` in a JVM takes a throwaway guard through renewals, effects and aborts, on a private table, before the real one registers (`Rehearsal`). Every program gets that, and
 the drill is unchanged. These are milliseconds of CPU for one of the drill's components, from one run each in turn on a shared machine. A later job took 0.42 to 0.63 ms in each row.
@@ -35,5 +49,10 @@ With all of that, the small copy killed none of 125. The compilers were done aft
 ## What I did not build
 - **Priority lent by the agent.** The shipped agent has no capabilities and another user, and in a container it cannot see the component's threads, so it could not raise them. Where it could, a raised
   thread would still wait at a safepoint or a lock for a worker that was not raised. And the guards' threads were running: on average each ran 3 to 5 times a second throughout.
+- **A short time slice for the guard's thread,** which `sched_setattr` gives without privilege since Linux 6.12. I pinned workers with an effect open to one core with busy loops. With 400 loops all
+  survived, even on the old code. With 1,000, all eight ordinary ones were killed, and the four with a slice of 0.1 ms finished. But the drill has about 40 threads to a core, and a systemd unit that
+  filters `@resources` would have the call kill its process. That crowd spared the log, which suggests that the drill's kills needed a starved log too.
+- **A cheaper wait for a Unix socket's reader.** The effect's own entry could stay shown in place of a second permit, for 0.045 ms a job. That is a new state in the core, for a tenth of the cost of an
+  empty job in a cold process. The profile is flat, since each job runs with cold caches.
 - **Priority for the drill's log nodes.** That would change the test.
 - **A rehearsal of TCP, JDBC and the other hooks.** It would need a listener or a server, which `open` should not make.

@@ -120,19 +120,26 @@ final class Rehearsal {
     renew();
     abort(false);
     abort(true);
-    try (SocketChannel nowhere = SocketChannel.open(StandardProtocolFamily.UNIX)) {
-      for (int i = 0; i < EFFECTS; i++) {
-        Ticket ticket = Ticket.parse(host.ticket().toString());
-        if (guard.awaitLease(effects, Duration.ZERO) && !guard.isKnownRevoked(ticket)) {
-          guard.run(ticket, effects, permit -> send(nowhere));
-        }
-        guard.run(ticket, effects, permit -> renew());
-      }
-    }
+    // A gate would refuse the writes of any other effect.
     if (intercepts && effects.enforcement() == Enforcement.KERNEL_TIMER) {
-      try (OutputStream nowhere = new BufferedOutputStream(new FileOutputStream("/dev/null"))) {
-        guard.run(host.ticket(), effects, permit -> nowhere.write(new byte[1]));
+      try (OutputStream file = new BufferedOutputStream(new FileOutputStream("/dev/null"));
+          SocketChannel socket = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+        guard.run(host.ticket(), effects, permit -> file.write(new byte[1]));
+        work(permit -> send(socket));
       }
+    } else {
+      work(permit -> {});
+    }
+  }
+
+  private void work(Guard.Effect<IOException> job)
+      throws IOException, Refused, InterruptedException {
+    for (int i = 0; i < EFFECTS; i++) {
+      Ticket ticket = Ticket.parse(host.ticket().toString());
+      if (guard.awaitLease(effects, Duration.ZERO) && !guard.isKnownRevoked(ticket)) {
+        guard.run(ticket, effects, job);
+      }
+      guard.run(ticket, effects, permit -> renew());
     }
   }
 

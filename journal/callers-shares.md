@@ -25,5 +25,19 @@ The history's limit on waiters was equal to one token's limit on waits, so it wa
 A 429 with a hint makes the Java client retry for 30 s. Refused grants would then fill its queue of 60,000 calls, and it would refuse that caller's revokes. So the refusals that last (new apps, full disks)
 carry no hint, and fail at once.
 
+## What was measured
+All of it ran once, on three cores of a crowded machine that the nodes and the callers shared, so the times show only the order of things. The figures from before are the stress test's, on five cores.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The slowest grant beside 20,000 open revokes | 11 s | 0.94 s |
+| A proof beside 48 summaries | 9 to 12 s | 0.25 s |
+| A new app, after one token has tried to name a million | Refused for good | Granted |
+
+The goal was a modest caller's p99 within twice its time alone, with every kind of caller at its limits. **That was missed.** In `BusyCallersIT` it is never refused, but its median went from 15-33 ms to 260-1,030 ms, and
+the slowest of ten was 4.3 s. The cores were saturated, by the callers too, so this does not say how much of that is queueing in the node.
+
+By arithmetic, the goal needs a flood's work in flight cut to about one commit's worth whenever anyone else calls. Between regions, 500 revokes in flight at 60 ms are 8,000 a second, which would slow the storm itself. It was not built.
+
 ## What is still shared in order of arrival
 The log is one queue, so a modest caller waits behind whatever is in flight. So are the API's event loops, its connections (which have no token until their first request), and the budget for requests on large rows.

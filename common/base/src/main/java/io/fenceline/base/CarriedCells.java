@@ -54,6 +54,24 @@ public final class CarriedCells {
         && (hasRoom || CellValues.isHeld(value) || !isCarried(value, present));
   }
 
+  /** As {@link CellValues#canBeHeldForGood}. A last hold takes a cycle of the band's end. */
+  public static boolean canBeHeldForGood(int value, int present) {
+    return CellValues.canBeHeldForGood(value)
+        && (!isCarried(value, present) || CellValues.turns(value) % BAND != 0);
+  }
+
+  /**
+   * As {@link CellValues#isHeldForGood}. A carried cell's hold is its last if a lift would leave no
+   * room for one more hold and for each recovery that may still come.
+   */
+  public static boolean isHeldForGood(int value, int present) {
+    int inBand = CellValues.turns(value) % BAND;
+    int needed = CYCLE * (1 + MAX_RECOVERIES - present);
+    return isCarried(value, present)
+        ? inBand % CYCLE == HELD && inBand + 1 + needed > BAND
+        : CellValues.isHeldForGood(value);
+  }
+
   /** As {@link CellValues#held}. */
   public static int held(int value, int present) {
     if (CellValues.turns(value) == 0) {

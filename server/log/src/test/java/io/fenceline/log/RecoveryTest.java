@@ -79,6 +79,37 @@ class RecoveryTest {
   }
 
   @Test
+  void aGrantThatHasHadAllItsHoldsIsStillHeldAtADoubtedEndAndOutlastsEveryRecovery()
+      throws IOException {
+    recover();
+    confirmUntil(Duration.ofHours(5).toNanos() / 1_000);
+    assertThat(holdAndLiftUpTo(1_000)).isLessThan(1_000);
+
+    long rightMicros = node.wallErrorMicros;
+    node.wallErrorMicros += Duration.ofHours(10).toNanos() / 1_000;
+    node.pass(1_000);
+    assertThat(CellValues.isHeld(node.ledger.cells().get(0))).as("held at its end").isTrue();
+
+    node.wallErrorMicros = rightMicros;
+    node.pass(1_000);
+    for (int i = 1; i < CarriedCells.MAX_RECOVERIES; i++) {
+      recover();
+      assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
+      assertThat(node.grant(LABS, 0).getTicket()).isEqualTo(ticket);
+    }
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  @Test
+  @KnownBug(name = "app-revoke-leaves-grant-unconfirmed", failsWith = "the new grant's ticket")
+  void anUnconfirmedGrantThatHasEndedWithItsAppCanBeGrantedAnew() throws IOException {
+    recover();
+    node.revoke(OneNode.target("", "diary", ""));
+
+    assertThat(node.grant(LABS, 1).getTicket()).as("the new grant's ticket").isNotEmpty();
+  }
+
+  @Test
   void anAppsRevokeIsNotTakenForALift() throws IOException {
     recover();
     confirm();

@@ -52,10 +52,7 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
         .filter(epochs::isLive)
         .map(grant -> epochs.cells().get(grant.getNumber()))
         .allMatch(cell ->
-            canBeHeld(cell)
-                || (mustHold
-                    && CellValues.canBeHeldForGood(cell)
-                    && !CarriedCells.isCarried(cell, generation())));
+            canBeHeld(cell) || (mustHold && CarriedCells.canBeHeldForGood(cell, generation())));
   }
 
   /** Whether the target is one grant, which has had its last hold. */
@@ -65,7 +62,8 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
         && epochs.find(patient, target).stream()
             .map(patient::get)
             .filter(Epochs::hasNumber)
-            .anyMatch(grant -> CellValues.isHeldForGood(epochs.cells().get(grant.getNumber())));
+            .map(grant -> epochs.cells().get(grant.getNumber()))
+            .anyMatch(cell -> CarriedCells.isHeldForGood(cell, generation()));
   }
 
   /**

@@ -26,6 +26,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [recovery](recovery.md): A log is recovered without ending its grants. Keeping the cluster's id lost data.
 - [what-no-default-closes](what-no-default-closes.md): Twelve bugs that no design ends, the two refusals that narrow them, and the attempts to break their arguments.
 - [measured-time](measured-time.md): The log's time advances only by what boot clocks measured, and only an operator believes the wall clocks.
+- [announced-holds](announced-holds.md): A mass of doubted ends is held at the hosts before its holds are made.
 
 ## The replicated log
 
@@ -217,6 +218,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 
 ## Measurements
 
+- [where-the-time-goes](where-the-time-goes.md): Each phase of a receipt with 2,000 and 10,000 hosts between machines, beside the limit.
 - [baseline](baseline.md): An early candidate against the first working version.
 - [peer-tuning](peer-tuning.md): How etcd and Valkey were tuned before the comparison.
 - [figures-0.1.0](figures-0.1.0.md): Figures that were measured only on release 0.1.0.

@@ -80,11 +80,8 @@ a revoke ends it. A wider counter would have changed every host's table for a ca
 - A whole reboot that takes over a minute needs an operator's command before ends are revoked on time again. Access stops on
   time meanwhile, and purges are late by the outage. An alert and the status name the command.
 - A step during a long stop leaves a doubt of a tenth of that stop, even once it is taken back.
-- A held end is a hold with a receipt, and takes the ordinary path of holds. Announcing a mass to the hosts first, as
-  [leases-and-ends](leases-and-ends.md) does for revokes, is not built for holds. So a doubt is not yet cheap, which it was
-  meant to be. In the tester's one run on a busy machine, a million held ends refused a bystander's work for 16.1 s, and the same
-  ends refused nothing once the time had been confirmed. Announcing a hold is harder than announcing a revoke, since its cell's
-  next value depends on the other holds and lifts that come before its receipt. See `mass-of-ends-pauses-work`.
+- A held end is a hold with a receipt. At first it took the ordinary path of holds, and in the tester's one run on a busy machine a million
+  held ends refused a bystander's work for 16.1 s. A mass is now [announced](announced-holds.md).
 - One small entry every 10 s. Entries have version 8, and so has the history.
 
 ## Tests that were replaced

@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import com.google.common.collect.Lists;
+import io.fenceline.base.CellValues;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.Expiry;
@@ -15,6 +16,7 @@ import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,23 @@ public final class DoubtedEnds {
   /** It is part of the format of entries. */
   private static final int BATCH = 2_000;
 
+  /** The most that an entry takes while other revokes are being served. */
+  private static final int GENTLE_BATCH = 200;
+
+  /** The most that an entry takes while leases wait for the announcement of a mass. */
+  private static final int URGENT_BATCH = 100;
+
+  /** So many of an entry's holds carry announcements, each of what one message of a feed holds. */
+  private static final int CARRIERS = 3;
+
+  private static final int ANNOUNCED_BY_EACH = 60_000;
+
   private final Rows rows;
   private final Epochs epochs;
   private final HeadRow.Builder head;
   private final EndDates ends;
   private final HoldRequests holds;
+  private final AnnouncedHolds announced;
 
   DoubtedEnds(Rows rows, Epochs epochs, HoldRequests holds) {
     this.rows = rows;
@@ -46,11 +60,12 @@ public final class DoubtedEnds {
     this.head = epochs.head();
     this.ends = holds.ends();
     this.holds = holds;
+    this.announced = ends.announcedHolds();
   }
 
   /** With those whose grants have ended in another way since. */
   public long count() {
-    return head.getDoubtedEnds();
+    return head.getDoubtedEnds() + announced.count();
   }
 
   public boolean isEmpty() {
@@ -59,7 +74,7 @@ public final class DoubtedEnds {
 
   /** Whether an entry with these times would close a hold. It reads the store. */
   public boolean hasDue(Settling times) {
-    return !isEmpty() && !due(times, 1).isEmpty();
+    return !isEmpty() && !announced.exist() && !due(times, 1).isEmpty();
   }
 
   void apply(Expiry expiry) {
@@ -67,7 +82,9 @@ public final class DoubtedEnds {
       head.setJumpMicros(expiry.getJumpMicros());
     }
     boolean inDoubt = expiry.getInDoubt() || expiry.getJumpMicros() != 0;
-    if (expiry.hasSettling()) {
+    if (announced.exist()) {
+      holdDue(expiry);
+    } else if (expiry.hasSettling()) {
       settle(expiry.getSettling(), expiry.getOrdered());
     } else if (!inDoubt || holds.holds().stage() != HoldsStage.HOLDS_STAGE_ON) {
       ends.expire(expiry);
@@ -75,8 +92,25 @@ public final class DoubtedEnds {
       // Hosts were told of these before the doubt, and of no others.
       ends.expire(expiry.toBuilder().clearPassedMicros().build());
     } else if (ends.hasDue(expiry.getPassedMicros())) {
-      hold(bearable(ends.due(expiry.getPassedMicros(), BATCH)), expiry.getOrdered());
+      holdDue(expiry);
     }
+  }
+
+  /** Holds the earliest ends, and announces those of a mass that must wait for a later entry. */
+  private void holdDue(Expiry expiry) {
+    End below = End.place(expiry.getPassedMicros() + 1, 0).orLater(announced.mark());
+    boolean urgent = hasMeasuredTime() && announced.canTake(BATCH + 1, below);
+    boolean gently = announced.exist() && expiry.getGently();
+    int most = urgent ? URGENT_BATCH : gently ? GENTLE_BATCH : BATCH;
+    boolean announces = urgent || announced.exist();
+    hold(
+        bearable(ends.due(below, most)),
+        expiry.getOrdered(),
+        item -> {
+          if (announces && item < CARRIERS) {
+            announced.announce(ANNOUNCED_BY_EACH, below);
+          }
+        });
   }
 
   private boolean hasMeasuredTime() {
@@ -84,11 +118,11 @@ public final class DoubtedEnds {
   }
 
   /** A grant whose cell can show no hold waits without one. Older entries revoked it. */
-  private void hold(List<Ending> due, Moment ordered) {
+  private void hold(List<Ending> due, Moment ordered, IntConsumer beforeItem) {
     Patients patients = new Patients(rows, targets(due));
     List<Ending> live =
         IntStream.range(0, due.size())
-            .filter(i -> liveRow(due.get(i), patients.of(i)) != null)
+            .filter(i -> needsHold(due.get(i), patients.of(i)))
             .mapToObj(due::get)
             .toList();
     Answer.Builder answer = Answer.newBuilder();
@@ -108,11 +142,12 @@ public final class DoubtedEnds {
                 .build(),
             ReadAhead.NONE,
             ordered,
-            answer);
+            answer,
+            beforeItem);
       }
     } catch (Rejected _) {
       if (due.size() > 1) {
-        hold(due.subList(0, due.size() / 2), ordered);
+        hold(due.subList(0, due.size() / 2), ordered, beforeItem);
       } else if (hasMeasuredTime()) {
         ends.drop(due.getFirst());
         rows.put(keyOf(due.getFirst()), due.getFirst().toBuilder().clearRow().build());
@@ -129,6 +164,15 @@ public final class DoubtedEnds {
       rows.put(keyOf(held), held);
     }
     head.setDoubtedEnds(head.getDoubtedEnds() + live.size());
+  }
+
+  /** A grant that has ended with its app keeps an announced hold's cell, until that is lifted. */
+  private boolean needsHold(Ending ending, Patient patient) {
+    return liveRow(ending, patient) != null
+        || epochs.find(patient, ending.getTarget()).stream()
+            .map(patient::get)
+            .filter(grant -> End.isOf(ending, grant) && announced.include(grant))
+            .anyMatch(grant -> CellValues.isHeld(epochs.cells().get(grant.getNumber())));
   }
 
   /** One entry either revokes or lifts, since each of those writes its patients' rows. */

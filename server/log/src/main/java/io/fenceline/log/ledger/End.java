@@ -60,6 +60,11 @@ record End(long micros, int grant, int app, int liveAt, byte[] stored) {
     return BYTES_BESIDE_THE_ROW + stored.length;
   }
 
+  /** Whether its grant is known to be live, and to have this end still. */
+  boolean isLive(Epochs epochs) {
+    return hasRow() && liveAt == epochs.counted(grant, app);
+  }
+
   boolean hasRow() {
     return app >= 0;
   }

@@ -70,6 +70,7 @@ public final class EndDates {
   private final StoredEnds stored;
   private final FedCells fed;
   private final MovedEnds moved;
+  private final AnnouncedHolds held;
 
   EndDates(
       Rows rows,
@@ -85,6 +86,11 @@ public final class EndDates {
     this.costs = costs;
     this.revokes = revokes;
     fed = new FedCells(epochs.cells().cells());
+    held = new AnnouncedHolds(stored, epochs, revokes.recent());
+  }
+
+  AnnouncedHolds announcedHolds() {
+    return held;
   }
 
   /** Only while it {@link #knowsFedCells}. */
@@ -113,12 +119,12 @@ public final class EndDates {
 
   /** An announced end is due whatever the time is now said to be. */
   public boolean hasDue(long passedMicros) {
-    return nextMicros() <= passedMicros || hasAnnounced();
+    return nextMicros() <= passedMicros || hasAnnounced() || held.exist();
   }
 
   /** The feed has told hosts of every end before this time. */
   public long fedBeforeMicros() {
-    return Math.max(nextMicros(), announcedBelow().micros());
+    return Math.max(nextMicros(), announcedBelow().orLater(held.mark()).micros());
   }
 
   /** Whether some ends have been announced and not yet revoked. */
@@ -136,8 +142,12 @@ public final class EndDates {
   void admit(LongStream presentAndAskedEnds) throws Rejected {
     if (!hasAnnounced()) {
       epochs.head().clearAnnouncedBelow();
-    } else if (presentAndAskedEnds.anyMatch(end -> hasPassed(end, announcedBelow().micros()))) {
-      throw new Rejected(STILL_ENDING.getKind(), STILL_ENDING.getReason());
+    }
+    long markMicros = announcedBelow().orLater(held.mark()).micros();
+    if ((hasAnnounced() || held.exist())
+        && presentAndAskedEnds.anyMatch(end -> hasPassed(end, markMicros))) {
+      Rejection why = held.exist() ? AnnouncedHolds.STILL_HOLDING : STILL_ENDING;
+      throw new Rejected(why.getKind(), why.getReason());
     }
   }
 
@@ -274,13 +284,15 @@ public final class EndDates {
     }
   }
 
-  /** The earliest ends up to that time, of which there must be one. They stay stored. */
-  List<Ending> due(long passedMicros, int most) {
-    return takeBatch(End.place(passedMicros + 1, 0), most);
+  /** The earliest ends before that place, of which there must be one. They stay stored. */
+  List<Ending> due(End below, int most) {
+    return takeBatch(below, most);
   }
 
   void drop(Ending ending) {
-    stored.delete(End.place(ending.getEndsMicros(), ending.getGrant()));
+    End place = End.place(ending.getEndsMicros(), ending.getGrant());
+    stored.delete(place);
+    held.dropped(place);
   }
 
   /** Drops the ends, and revokes the grants that are live and still have them. */
@@ -341,7 +353,7 @@ public final class EndDates {
   }
 
   private boolean isLive(End end) {
-    return end.hasRow() && end.liveAt() == epochs.counted(end.grant(), end.app());
+    return end.isLive(epochs);
   }
 
   private List<End> withRowsIfCheap(List<End> ends) {

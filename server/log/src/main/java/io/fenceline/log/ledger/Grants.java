@@ -99,6 +99,26 @@ final class Grants {
         .anyMatch(grant -> epochs.isLive(grant) && ends.isAnnounced(grant));
   }
 
+  /** Whether a lookup or a list would show no hold on a grant that hosts refuse as held. */
+  boolean awaitHolds(Request read) {
+    if (!ends.announcedHolds().exist()) {
+      return false;
+    }
+    List<Target> targets =
+        read.hasList() ? List.of(read.getList()) : read.getLookup().getTargetsList();
+    Patients patients = new Patients(rows, targets);
+    return IntStream.range(0, targets.size())
+        .anyMatch(i ->
+            epochs.find(patients.of(i), targets.get(i)).stream()
+                .anyMatch(place -> awaitsHold(patients.of(i), patients.of(i).get(place))));
+  }
+
+  private boolean awaitsHold(Patient patient, GrantRow grant) {
+    return epochs.isLive(grant)
+        && ends.announcedHolds().include(grant)
+        && holdOver(patient, recoveries.targetOf(patient, grant)).getId() == 0;
+  }
+
   /** Whatever has been granted of a patient's records, to every app or to one. */
   List<ListedGrant> list(Target target) {
     Patient patient = new Patients(rows, List.of(target)).of(0);

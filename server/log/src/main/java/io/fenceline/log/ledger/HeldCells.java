@@ -11,12 +11,12 @@ import io.fenceline.protocol.pb.Target;
  * Makes the epoch table's cells agree with the open holds.
  *
  * <p>Invariants: a live grant that an open hold covers has its own cell held, or its app's if the
- * hold is of the whole app. A cell is held only while such a hold is open, or by a {@linkplain
- * Recoveries recovery}. A revoke leaves a cell free, which keeps the first invariant because
- * nothing that a hold covers can become live. The cell of an ended grant is held too, so that
- * hosts' tables show the hold to a recovery.
+ * hold is of the whole app. A cell is held only while such a hold is open or {@linkplain
+ * AnnouncedHolds announced}, or by a {@linkplain Recoveries recovery}. A revoke leaves a cell free,
+ * which keeps the first invariant because nothing that a hold covers can become live. The cell of
+ * an ended grant is held too, so that hosts' tables show the hold to a recovery.
  */
-record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
+record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent, AnnouncedHolds announced) {
   private static final int FIRST_VERSION_OF_IDLE_APPS = 6;
   private static final int FIRST_VERSION_OF_ENDED_GRANTS = 7;
   static final int FIRST_VERSION_OF_LAST_HOLDS = 8;
@@ -103,7 +103,8 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
     int before = epochs.cells().get(grant.getNumber());
     boolean recovered = CarriedCells.isUnconfirmed(before, generation());
     boolean covered = recovered || patient.holdOver(app, grant.getScope()) != null;
-    int cell = next(before, covered, live || showsHoldOnceEnded(grant, epochs));
+    boolean awaitsHold = live && CellValues.isHeld(before) && announced.include(grant);
+    int cell = next(before, covered || awaitsHold, live || showsHoldOnceEnded(grant, epochs));
     epochs.cells().raiseTo(grant.getNumber(), cell);
     epochs.feed(grant, recent);
     item.setCovered(item.getCovered() + (live ? 1 : 0));

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * Applies requests to hold and to lift. A hold's id is its position, which is never used again, and
@@ -48,6 +49,17 @@ record HoldRequests(
   }
 
   void hold(HoldRequest request, ReadAhead ahead, Moment accepted, Answer.Builder answer)
+      throws Rejected {
+    hold(request, ahead, accepted, answer, _ -> {});
+  }
+
+  /** Tells the last argument of each item that is about to take its position. */
+  void hold(
+      HoldRequest request,
+      ReadAhead ahead,
+      Moment accepted,
+      Answer.Builder answer,
+      IntConsumer beforeItem)
       throws Rejected {
     HashedKey key = HashedKey.of(request);
     KeyRow earlier = key == null ? null : revokes.keys().earlier(key);
@@ -72,6 +84,7 @@ record HoldRequests(
     }
     requireRoom(request, patients);
     for (int i = 0; i < targets.size(); i++) {
+      beforeItem.accept(i);
       holds.open(
           holds.timed(opened(event, i, targets.get(i), request.getRank()), accepted),
           patients.of(i));

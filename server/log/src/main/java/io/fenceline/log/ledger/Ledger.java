@@ -165,7 +165,12 @@ public final class Ledger {
     grants = new Grants(rows, epochs, numbers, costs, ends, holds, recoveries);
     holdRequests =
         new HoldRequests(
-            rows, holds, new HeldCells(epochs, holds, recent), revokeRequests, ends, costs);
+            rows,
+            holds,
+            new HeldCells(epochs, holds, recent, ends.announcedHolds()),
+            revokeRequests,
+            ends,
+            costs);
     doubtedEnds = new DoubtedEnds(rows, epochs, holdRequests);
     registry = new Registry(rows, head, this::emit);
     migration =
@@ -300,6 +305,8 @@ public final class Ledger {
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
       answer.setRejection(excess);
+    } else if (grants.awaitHolds(request)) {
+      answer.setRejection(AnnouncedHolds.STILL_HOLDING);
     } else if (request.hasLookup()) {
       answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList(), ahead));
       answer.setRepeated(calls.earlier(request) != null);

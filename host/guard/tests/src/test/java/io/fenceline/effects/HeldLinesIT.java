@@ -15,10 +15,15 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Child;
 import io.fenceline.receipt.Receipt;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,6 +76,77 @@ class HeldLinesIT extends OnCluster {
     assertThat(bytes.toString(UTF_8))
         .doesNotContain(SECRET)
         .containsSubsequence("first", "withheld a line", "valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatAnothersLinePushesOut(boolean isPusherRevoked) throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    var target = new StreamHandler(bytes, new SimpleFormatter());
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(new MemoryHandler(target, 10, Level.SEVERE));
+    logThenRevoke(logger::info);
+    try (Permit.Scope unit = enterUnit(List.of(isPusherRevoked ? ticket : othersTicket))) {
+      logger.severe("trouble");
+    }
+    target.flush();
+    assertThat(bytes.toString(UTF_8))
+        .doesNotContain(SECRET)
+        .containsSubsequence(
+            "first", "withheld a line", "valid", isPusherRevoked ? "withheld a line" : "trouble");
+  }
+
+  @Test
+  void orThatAnExemptThreadPushesOut() throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    var queue = new MemoryHandler(new StreamHandler(bytes, new SimpleFormatter()), 10, Level.OFF);
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(queue);
+    logThenRevoke(logger::severe);
+    try (Permit.Scope noPatientData = Gate.exempt()) {
+      queue.push();
+      queue.close();
+    }
+    assertThat(bytes.toString(UTF_8)).doesNotContain(SECRET).contains("valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stream", "bytes", "writer", "bare writer"})
+  void textInABufferOfStandardOutputLandsBeforeTheReceipt(String kind) throws Exception {
+    try (Child printer =
+        Child.java(
+            directory.resolve("log"), Buffering.class.getName(), host.directory(), ticket, kind)) {
+      printer.awaitOutput("printed");
+      assertThat(printer.output()).contains(SECRET);
+    }
+  }
+
+  /** It flushes nothing, and ends with its input. */
+  static final class Buffering {
+    private Buffering() {}
+
+    public static void main(String[] args) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(args[0]), "printer", "test", "tests"));
+      own.awaitLease(PATIENCE);
+      var standard = new FileOutputStream(FileDescriptor.out);
+      if (args[2].equals("stream")) {
+        System.setOut(new PrintStream(new BufferedOutputStream(standard), false, UTF_8));
+      }
+      var unit = new UnitOfWork(own);
+      unit.add(List.of(Ticket.parse(args[1])));
+      try (Permit.Scope work = unit.makeCurrent()) {
+        switch (args[2]) {
+          case "stream" -> System.out.println(SECRET);
+          case "bytes" -> SECRET.chars().forEach(System.out::write);
+          case "writer" -> new PrintWriter(System.out, false, UTF_8).println(SECRET);
+          default -> new OutputStreamWriter(standard, UTF_8).write(SECRET);
+        }
+      }
+      System.err.println("printed");
+      System.in.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A line of a log or of standard output that this thread is writing under a permit of its own, or
  * for which that was refused. Hooked methods call each other, so each of them enters and leaves.
+ * One line may set off others' that a handler has kept, each of which then has its own permit.
  */
 public final class HeldLine {
   private static final ThreadLocal<@Nullable HeldLine> CURRENT = new ThreadLocal<>();
@@ -20,13 +21,16 @@ public final class HeldLine {
   /** The work that logged a line. */
   public record Author(Guard guard, List<Ticket> tickets) {}
 
+  private final @Nullable HeldLine outer = CURRENT.get();
   private final Author author;
+  private final boolean wasQueued;
   private @Nullable Permit permit;
   private @Nullable Exception objection;
   private int innerCalls;
 
-  private HeldLine(Author author) {
+  private HeldLine(Author author, boolean wasQueued) {
     this.author = author;
+    this.wasQueued = wasQueued;
     try (Permit.Scope own = Permit.outside()) {
       permit = WriteGate.beginBriefly(author.guard(), author.tickets(), MAX_TICKETS_SHOWN);
     } catch (Refused why) {
@@ -38,23 +42,56 @@ public final class HeldLine {
 
   /** For a line of this thread's own work. */
   public static void enter() {
-    enter(CURRENT.get() == null && WriteGate.isEnforcing() ? WriteGate.unawaitedWork() : null);
+    Author work =
+        CURRENT.get() == null && WriteGate.isEnforcing() ? WriteGate.unawaitedWork() : null;
+    if (work == null) {
+      pass();
+    } else {
+      CURRENT.set(new HeldLine(work, false));
+    }
   }
 
-  /** The author is null for a call that needs no permit. */
-  public static void enter(@Nullable Author author) {
+  /** For an event that has passed as its author logged it. */
+  public static void enterQueued(Author author) {
+    HeldLine current = CURRENT.get();
+    if (current != null && current.objection == null && author.equals(current.author)) {
+      pass();
+    } else {
+      CURRENT.set(new HeldLine(author, true));
+    }
+  }
+
+  /** Enters for a call that needs no permit. */
+  public static void pass() {
     HeldLine current = CURRENT.get();
     if (current != null) {
       current.innerCalls++;
-    } else if (author != null) {
-      CURRENT.set(new HeldLine(author));
     }
+  }
+
+  /** Whether the innermost call has a queued event, of which this thread's stack says nothing. */
+  static boolean isAtQueuedEvent() {
+    HeldLine current = CURRENT.get();
+    return current != null && current.wasQueued && current.innerCalls == 0;
+  }
+
+  /** Enters for a write of this thread's work, unless it needs no permit. Then it returns null. */
+  public static Permit.@Nullable Scope enterIfNeeded() {
+    if (!WriteGate.isEnforcing() || WriteGate.unawaitedWork() == null) {
+      return null;
+    }
+    enter();
+    return HeldLine::leave;
+  }
+
+  public static boolean isUnderWay() {
+    return CURRENT.get() != null;
   }
 
   public static void leave() {
     HeldLine current = CURRENT.get();
     if (current != null && current.innerCalls-- == 0) {
-      CURRENT.set(null);
+      CURRENT.set(current.outer);
       if (current.permit != null) {
         current.permit.close();
       }
@@ -78,6 +115,8 @@ public final class HeldLine {
   /** Why this thread's line may not be written, or null. */
   static @Nullable Exception objection() {
     HeldLine current = CURRENT.get();
-    return current == null || Exemptions.isExempt() ? WriteGate.objection() : current.objection;
+    return current == null || (Exemptions.isExempt() && !isAtQueuedEvent())
+        ? WriteGate.objection()
+        : current.objection;
   }
 }

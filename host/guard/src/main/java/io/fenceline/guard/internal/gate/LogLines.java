@@ -39,7 +39,10 @@ public final class LogLines {
     }
     StackFrame site = Callers.lineWriter().orElse(null);
     // Fenceline's own lines quote no data, but an exception is the application's.
-    if (thrown == null && site != null && ApplicationCode.isFencelines(site.getDeclaringClass())) {
+    if (thrown == null
+        && !HeldLine.isAtQueuedEvent()
+        && site != null
+        && ApplicationCode.isFencelines(site.getDeclaringClass())) {
       return null;
     }
     if (!WriteGate.isEnforcing()) {

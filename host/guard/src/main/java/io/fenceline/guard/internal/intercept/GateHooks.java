@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.gate.Destination;
 import io.fenceline.guard.internal.gate.Exemptions;
+import io.fenceline.guard.internal.gate.HeldLine;
 import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.Mappings;
 import io.fenceline.guard.internal.gate.Output;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.io.File;
 import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -179,6 +181,11 @@ final class GateHooks {
       throws IOException {
     Output output = Outputs.of(descriptor);
     Object owner = stream == null ? descriptor : stream;
+    if (output.isStandard()
+        && stream instanceof Flushable
+        && !(stream instanceof FileOutputStream)) {
+      return admitToStandardBuffer(output);
+    }
     try {
       return WriteGate.admit(
           output,
@@ -200,6 +207,19 @@ final class GateHooks {
     } catch (IOException refusal) {
       if (output.destination() instanceof Destination.Address) {
         RefusedRequest.record(descriptor, refusal);
+      }
+      throw refusal;
+    }
+  }
+
+  /** With a line's permit, so that the buffer is flushed before any receipt. */
+  private static Permit.@Nullable Scope admitToStandardBuffer(Output output) throws IOException {
+    Permit.Scope line = HeldLine.enterIfNeeded();
+    try {
+      return both(line, WriteGate.admit(output, WriteGate::briefly));
+    } catch (IOException | RuntimeException refusal) {
+      if (line != null) {
+        line.close();
       }
       throw refusal;
     }

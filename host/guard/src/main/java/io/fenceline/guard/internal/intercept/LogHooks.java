@@ -71,7 +71,7 @@ final class LogHooks {
     if (!passes() && subject instanceof PrintStream stream && isStandard(stream)) {
       HeldLine.enter();
     } else {
-      HeldLine.enter(null);
+      HeldLine.pass();
     }
   }
 

@@ -76,7 +76,9 @@ public final class QueuedLines {
     Author author = event == null ? null : AUTHORS.get(event);
     if (author != null && !author.tickets().equals(WriteGate.tickets())) {
       lastTakenNanos = System.nanoTime();
-      HeldLine.enter(author);
+      HeldLine.enterQueued(author);
+    } else if (author != null && HeldLine.isUnderWay()) {
+      HeldLine.enterQueued(author);
     } else {
       HeldLine.enter();
       if (event instanceof LogRecord || isLogbacks(event)) {

@@ -1,9 +1,18 @@
-# Open: a listener that had left its group once stored its row
+# A listener that had left its group stored its row
 
-`OffsetsIT.norDoesOneThatHasLeftItsGroupForTakingTooLong` failed once, on a machine at a load of 200, and passed in five other runs.
-The broker already showed the group as empty, and the listener's row was then committed. The job was valid, so nothing leaked, but
-such a commit can overwrite a later owner's.
+## How it showed
+`OffsetsIT.norDoesOneThatHasLeftItsGroupForTakingTooLong` failed once, on a machine at a load of 200. The broker already showed the group as
+empty, and the listener's row was then committed. The job was valid, so nothing leaked, but such a commit can overwrite a later owner's in a
+store that does not know the owners.
 
-The cause has not been traced. My guess is that the consumer learns of its own departure a moment after the broker does, and that
-the test's next owner, being only an offset, leaves no claim in the database. It should be run many times under load, and judged as a
-bug of the product until that shows otherwise.
+## Cause
+The starter counted `max.poll.interval.ms` from the moment that a poll returned. Kafka restarts its timer within the poll, before it waits for
+records and deserializes them. So the consumer left its group earlier than the starter thought, by as long as those steps had taken. Load only
+made them longer. My first guess, that the consumer hears of its departure late, was wrong.
+
+## Fix
+The time counts from the poll's start, which is never later than Kafka's. A poll waits for at most a twentieth of the interval, so that
+waiting for records takes little from a job. With Kafka's defaults no poll is shortened. The exemption for a consumer that is inside a poll is gone.
+
+## Test
+The same test with a deserializer that takes 3 s failed at its first run without the fix.

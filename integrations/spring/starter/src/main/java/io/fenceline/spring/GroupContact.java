@@ -4,6 +4,7 @@ import static org.apache.kafka.clients.consumer.ConsumerConfig.HEARTBEAT_INTERVA
 import static org.apache.kafka.clients.consumer.ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,6 @@ final class GroupContact {
   private final long maxPollGap;
 
   private boolean hasJoined;
-  private boolean isPolling;
   private double answers;
   private long heardAt;
   private long polledAt;
@@ -63,14 +63,19 @@ final class GroupContact {
     heardAt = answers > before ? System.nanoTime() : heardAt;
   }
 
-  void setPolling(boolean isSo) {
-    isPolling = isSo;
+  /** Kafka restarts its own timer at an unknown moment within the poll, so this is never later. */
+  void pollBegins() {
     polledAt = System.nanoTime();
+  }
+
+  /** A longer poll would use up the time that its jobs have. */
+  Duration longestPoll() {
+    return Duration.ofNanos(maxPollGap / 20);
   }
 
   /** Whether the group may have dropped the consumer, or may be about to. */
   boolean isLost() {
     long now = System.nanoTime();
-    return hasJoined && (now - heardAt > maxSilence || (!isPolling && now - polledAt > maxPollGap));
+    return hasJoined && (now - heardAt > maxSilence || now - polledAt > maxPollGap);
   }
 }

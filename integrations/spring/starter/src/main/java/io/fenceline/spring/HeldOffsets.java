@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -82,6 +83,12 @@ final class HeldOffsets implements MethodInterceptor {
       Guard guard, Set<String> unguardedTopics, AbstractMessageListenerContainer<?, ?> container) {
     MethodInterceptor wrap =
         call -> {
+          for (Object argument : call.getArguments()) {
+            if (argument instanceof Properties overrides
+                && !Listeners.isUnguarded(container, unguardedTopics)) {
+              Listeners.setReset(container, overrides);
+            }
+          }
           Object made = call.proceed();
           if (!(made instanceof Consumer<?, ?> plain)) {
             return made;
@@ -329,18 +336,14 @@ final class HeldOffsets implements MethodInterceptor {
       }
     });
     Object[] arguments = call.getArguments();
-    if (redeliveries.isWaiting()
-        && arguments[0] instanceof Duration timeout
-        && timeout.compareTo(STEP) > 0) {
-      arguments[0] = STEP;
+    Duration longest = membership.pollBegins();
+    if (redeliveries.isWaiting() && STEP.compareTo(longest) < 0) {
+      longest = STEP;
     }
-    ConsumerRecords<?, ?> records;
-    membership.setPolling(true);
-    try {
-      records = (ConsumerRecords<?, ?>) Objects.requireNonNull(call.proceed());
-    } finally {
-      membership.setPolling(false);
+    if (arguments[0] instanceof Duration timeout && timeout.compareTo(longest) > 0) {
+      arguments[0] = longest;
     }
+    var records = (ConsumerRecords<?, ?>) Objects.requireNonNull(call.proceed());
     ownCommits.polled(consumer, records);
     membership.polled(records);
     redeliveries.abandonAllBut(consumer.assignment());

@@ -9,6 +9,7 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -76,10 +77,7 @@ final class Listeners implements BeanPostProcessor {
       if (chain.stream().noneMatch(ListenerAdvice.class::isInstance)) {
         if (!isUnguarded(container, properties.get())) {
           requireGuardable(container);
-          Object reset = HeldOffsets.settingOf(container, AUTO_OFFSET_RESET_CONFIG);
-          settings
-              .getKafkaConsumerProperties()
-              .setProperty(AUTO_OFFSET_RESET_CONFIG, Safeguards.resetFor(reset));
+          setReset(container, settings.getKafkaConsumerProperties());
           Decryption.install(guard.get(), unguarded, container);
         } else if (canKeepJobs(container)) {
           Decryption.offer(guard.get(), unguarded, container);
@@ -106,10 +104,20 @@ final class Listeners implements BeanPostProcessor {
     return made;
   }
 
+  /** The application may replace the properties until a consumer is made, so call it then too. */
+  static void setReset(AbstractMessageListenerContainer<?, ?> container, Properties overrides) {
+    Object asked = HeldOffsets.settingOf(container, AUTO_OFFSET_RESET_CONFIG);
+    overrides.setProperty(AUTO_OFFSET_RESET_CONFIG, Safeguards.resetFor(asked));
+  }
+
   /** Whether all of its topics are listed as holding no patient's data. */
   static boolean isUnguarded(MessageListenerContainer container, FencelineProperties properties) {
+    return isUnguarded(container, properties.kafka().unguarded());
+  }
+
+  static boolean isUnguarded(MessageListenerContainer container, Set<String> unguarded) {
     String[] topics = container.getContainerProperties().getTopics();
-    return topics != null && properties.kafka().unguarded().containsAll(Arrays.asList(topics));
+    return topics != null && unguarded.containsAll(Arrays.asList(topics));
   }
 
   private static boolean isAsync(@Nullable Object endpoint) {

@@ -114,8 +114,10 @@ final class Membership {
     doubtSince = guard.lease().nowNanos();
   }
 
-  void setPolling(boolean isSo) {
-    note(() -> contact.setPolling(isSo));
+  /** Returns how long that poll may wait. */
+  Duration pollBegins() {
+    note(contact::pollBegins);
+    return contact.longestPoll();
   }
 
   /** Returns {@link #doubtSince}. A lease that ended unseen, as in a freeze, is an outage too. */

@@ -168,6 +168,14 @@ class Offsets {
       topics = "${topic}-dawdles",
       autoStartup = "false",
       properties = "max.poll.interval.ms=3000")
+  @KafkaListener(
+      id = "${topic}-dawdles-in-poll",
+      topics = "${topic}-dawdles-in-poll",
+      autoStartup = "false",
+      properties = {
+        "max.poll.interval.ms=6000",
+        "value.deserializer=io.fenceline.spring.clinic.SlowDeserializer"
+      })
   void storeWhenLet(ConsumerRecord<String, String> job) {
     Runnable store =
         () -> {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No offset passes an unfinished job, and no job runs for a partition that an outage has moved. */
 class OffsetsIT extends ClinicWithBroker {
@@ -385,10 +386,11 @@ class OffsetsIT extends ClinicWithBroker {
         .toList();
   }
 
-  @Test
-  void norDoesOneThatHasLeftItsGroupForTakingTooLong() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"dawdles", "dawdles-in-poll"})
+  void norDoesOneThatHasLeftItsGroupForTakingTooLong(String listener) throws Exception {
     App app = site.app(Boot.BOOT4);
-    String topic = newTopic(Boot.BOOT4, "dawdles");
+    String topic = newTopic(Boot.BOOT4, listener);
     Patient patient = site.patient();
     queue(topic, patient, "old");
     listen(Boot.BOOT4, topic);

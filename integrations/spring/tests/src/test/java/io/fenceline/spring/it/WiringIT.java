@@ -57,6 +57,8 @@ class WiringIT {
               .containsPattern("detached-listener: Fenceline cannot .* Remove @Async")
               .containsPattern("async-acks: Fenceline cannot .* Switch async-acks off")
               .containsPattern("sub-batches: Fenceline cannot .* Switch subBatchPerPartition off")
+              .contains("reset: auto.offset.reset=latest would skip jobs")
+              .contains("reset-later: auto.offset.reset=latest would skip jobs")
               .containsPattern("replies: Fenceline cannot .* takes replies on another thread")
               .containsPattern("loader: Fenceline cannot .* has a CacheLoader")
               .containsPattern("mybatis: Fenceline cannot .* MyBatis caches the results of")

@@ -26,6 +26,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -55,6 +56,7 @@ import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.config.ContainerCustomizer;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
+import org.springframework.kafka.listener.MessageListener;
 import org.springframework.kafka.requestreply.ReplyingKafkaTemplate;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 import org.springframework.scheduling.annotation.Async;
@@ -88,6 +90,23 @@ public final class Miswired {
     @Bean
     ContainerCustomizer<Object, Object, ConcurrentMessageListenerContainer<Object, Object>> each() {
       return container -> container.getContainerProperties().setSubBatchPerPartition(true);
+    }
+  }
+
+  /** It changes a container that the starter has seen already. */
+  static class ResetLater {
+    @Bean
+    ApplicationRunner starter(ConcurrentKafkaListenerContainerFactory<String, String> listeners) {
+      return arguments -> {
+        var container = listeners.createContainer("jobs");
+        var own = new Properties();
+        own.setProperty("auto.offset.reset", "latest");
+        container.getContainerProperties().setKafkaConsumerProperties(own);
+        container.getContainerProperties().setGroupId("jobs");
+        container.setupMessageListener((MessageListener<String, String>) job -> {});
+        container.start();
+        container.stop();
+      };
     }
   }
 
@@ -331,6 +350,8 @@ public final class Miswired {
     start("detached-listener", Detached.class, arguments);
     start("async-acks", Listener.class, arguments, "--spring.kafka.listener.async-acks=true");
     start("sub-batches", SubBatches.class, arguments);
+    start("reset", Listener.class, arguments, "--spring.kafka.consumer.auto-offset-reset=latest");
+    start("reset-later", ResetLater.class, arguments);
     start("replies", Asking.class, arguments);
     start("loader", Loading.class, arguments, "--spring.cache.type=caffeine");
     start("mybatis", Mapped.class, arguments);

@@ -52,8 +52,8 @@ marks now.
 dated after the grant was made ends its ticket whatever follows, so it now needs no proof.
 
 With the marks switched off, the generated histories lose tickets. With them, seeds 1 to 5 lose none. Seeds 3 and 5 still
-fail the last check, that an ended grant was revoked exactly once: a few were revoked twice. My guess, which I have not
-traced, is an older export that gives the grant again by a Consent whose deletion no load had shown.
+fail the last check, that an ended grant was revoked exactly once: a few were revoked twice. All nine such histories have a Consent
+that was deleted, which only a history shows. That fits this cause, though I have not followed one load by load: an older export that gives the grant again by a Consent whose deletion no load had shown.
 
 ## What it costs
 

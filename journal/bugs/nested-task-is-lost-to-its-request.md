@@ -40,3 +40,11 @@ a request starts to serve other patients must give each job a `Work.begin`, as t
 An effect on a thread that nobody follows is refused, and a transaction between no longer hides a task's effect. See
 [one-work](../one-work.md). The case of two plain tasks stays open, with `aPlainTaskThatWaitsForAnotherComesUnderTheRowsThatItHadRead`
 as its expected failure. Making every followed task a work of its giver should end it, and has not been tried.
+
+## Two plain tasks
+A plain task's unit now knows the units of the tasks that gave it, as long as those run, and a row that Spring reads for it is shown to all of them.
+That test now passes. Making every task a work was not needed.
+
+## What is left
+A task that nobody follows can still take the result of one of Spring's. That hand-off looks just like one from a thread of the application's own or
+of another framework, from which `@Async` must go on working. So no refusal can tell them apart, and only a hook for each further executor would help.

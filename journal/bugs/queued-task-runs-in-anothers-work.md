@@ -47,3 +47,10 @@ over an executor of the JDK's. A stage that takes the other's data from a field 
 A stage that cannot leave now fails to save unless it states its tickets, and both works hear of what it reads. See
 [one-work](../one-work.md). What stays open is a stage that has no link to its giver: a library's, or one that the application
 has wrapped in a `HandOff`. `aStageThatTheApplicationHasWrappedItselfGainsNoTicketEither` is the expected failure now.
+
+## A stage in a `HandOff`
+Every `HandOff` now carries the link to its giver, so one that the application makes leaves another's work as a followed task does. Its test had
+been the expected failure, and passes in and outside an effect. The cost is one more small object for each hand-off, which was not timed.
+
+A library's stage is left, such as one that Micrometer's `Observation.wrap` has made: `norDoesOneThatALibraryHasWrapped`. To link it, the guard
+would have to wrap every stage that any library adds inside a work, those of shared clients too. That has not been tried.

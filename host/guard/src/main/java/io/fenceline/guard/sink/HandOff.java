@@ -6,6 +6,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.Origin;
@@ -40,6 +41,7 @@ public final class HandOff {
   private final @Nullable OpenEffect parent = OpenEffect.inProgress();
   private final Origin origin;
   private final boolean isFromUnit;
+  private final GiverLink link = new GiverLink(null);
 
   private final Runnable atEnd;
 
@@ -72,26 +74,27 @@ public final class HandOff {
 
   public static <T extends @Nullable Object> Supplier<T> supplier(Supplier<T> task) {
     HandOff handOff = new HandOff(true);
-    return () -> handOff.<T, RuntimeException>perform(task::get);
+    return () -> handOff.<T, RuntimeException>perform(false, task::get);
   }
 
   public static <T extends @Nullable Object> Callable<T> callable(Callable<T> task) {
     HandOff handOff = new HandOff(true);
-    return () -> handOff.<T, Exception>perform(task::call);
+    return () -> handOff.<T, Exception>perform(false, task::call);
   }
 
   public static <A extends @Nullable Object, T extends @Nullable Object> Function<A, T> function(
       Function<A, T> task) {
     HandOff handOff = new HandOff(false);
-    return argument -> handOff.<T, RuntimeException>perform(() -> task.apply(argument));
+    return argument -> handOff.<T, RuntimeException>perform(true, () -> task.apply(argument));
   }
 
-  private <T extends @Nullable Object, X extends Exception> T perform(Task<T, X> task) throws X {
+  private <T extends @Nullable Object, X extends Exception> T perform(
+      boolean isGivenValue, Task<T, X> task) throws X {
     Object ofRun = owner instanceof TaskOwner ofTask ? TaskRuns.ownerOfRun(ofTask) : owner;
     Runnable atEndOfRun =
         ofRun instanceof TaskOwner answerable ? answerable.taskGiven() : TaskOwner.UNAWAITED;
     try {
-      return this.<T, X>performAsEffect(ofRun, task);
+      return link.<T, X>run(isGivenValue, () -> this.<T, X>performAsEffect(ofRun, task));
     } finally {
       atEndOfRun.run();
       atEnd.run();

@@ -61,6 +61,12 @@ final class Holdings {
         giver.mayBeGiven(tickets);
       }
       unit.add(tickets);
+      unit.givers().forEach(further -> further.add(tickets));
+    }
+
+    void addReaders(List<Ticket> readers) {
+      unit.addReaders(readers);
+      unit.givers().forEach(further -> further.addReaders(readers));
     }
   }
 
@@ -113,7 +119,7 @@ final class Holdings {
   void actFor(Principal next) {
     Waiter other = waiter;
     if (other != null) {
-      other.unit().addReaders(next.readers());
+      other.addReaders(next.readers());
     }
     depend(next.tickets());
     if (unit != null && !next.readers().isEmpty()) {
@@ -180,6 +186,12 @@ final class Holdings {
       each.show(tickets);
       each.sources.addGuess(tickets);
     });
+  }
+
+  /** All that it has read so far was another's, so no later row can inherit from that. */
+  void doubtSources() {
+    Set<Set<Ticket>> others = sources.ofRowsAndEffects();
+    report(each -> each.sources.turnIntoGuesses(others));
   }
 
   /** Notes data that may have been seen, so that a response is held to its tickets. */

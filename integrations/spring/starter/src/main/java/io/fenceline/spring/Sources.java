@@ -55,6 +55,18 @@ final class Sources {
     addOther(tickets);
   }
 
+  synchronized Set<Set<Ticket>> ofRowsAndEffects() {
+    Set<Set<Ticket>> all = new HashSet<>(rows.keySet());
+    all.addAll(effects.keySet());
+    return all;
+  }
+
+  synchronized void turnIntoGuesses(Set<Set<Ticket>> sources) {
+    rows.keySet().removeAll(sources);
+    effects.keySet().removeAll(sources);
+    sources.forEach(source -> guesses.put(source, misses));
+  }
+
   /** An effect's tickets include those of the work, so only new ones make it a source. */
   synchronized void addEffect(List<Ticket> tickets, List<Ticket> named) {
     namedByEffects.addAll(named);

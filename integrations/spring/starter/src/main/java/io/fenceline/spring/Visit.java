@@ -27,7 +27,13 @@ record Visit(Work giver, Work host, boolean isMixed) {
     boolean isMixed =
         !host.tickets().isEmpty()
             || !Set.copyOf(giver.tickets()).containsAll(Tickets.withCurrent(List.of()));
-    return enter(new Visit(giver, host, isMixed));
+    Permit.Scope visit = enter(new Visit(giver, host, isMixed));
+    return isMixed
+        ? visit
+        : () -> {
+          visit.close();
+          host.holdings().doubtSources();
+        };
   }
 
   static @Nullable Visit current() {

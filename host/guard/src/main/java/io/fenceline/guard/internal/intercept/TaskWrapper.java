@@ -123,6 +123,7 @@ final class TaskWrapper {
     own.add(origin.tickets());
     if (origin instanceof UnitOfWork unit) {
       own.addReaders(unit.readers());
+      return own.enterAsTaskOf(unit);
     }
     return own.makeCurrent();
   }

@@ -512,14 +512,33 @@ class WardIT {
   }
 
   @Test
+  void norDoesTheRowOfAHostWithNoTicketsTakeThoseThatAStageHasRead() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient bob = person();
+    String other = site.patient().id();
+    app.post("/read-when-given?id=" + bob.id(), bob.ticket());
+    site.open(other);
+    app.post("/give-and-save?to=" + bob.id() + "&id=" + other);
+    app.awaitSaid("has read " + bob.id());
+    app.awaitSaid("done " + other);
+    assertThat(site.rows("person", other)).as("rows with a guessed ticket").isZero();
+  }
+
+  @Test
   void suchAStageSavesARowThatStatesItsTickets() throws Exception {
     assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=stated&inEffect=true");
   }
 
   @Test
-  @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
   void aStageThatTheApplicationHasWrappedItselfGainsNoTicketEither() throws Exception {
     assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=wrapped&inEffect=true");
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=wrapped&inEffect=false");
+  }
+
+  @Test
+  @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
+  void norDoesOneThatALibraryHasWrapped() throws Exception {
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=observed&inEffect=true");
   }
 
   @ParameterizedTest
@@ -622,7 +641,6 @@ class WardIT {
   }
 
   @Test
-  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the outer task's tickets")
   void aPlainTaskThatWaitsForAnotherComesUnderTheRowsThatItHadRead() throws Exception {
     Patient ann = person();
     String path = "/find-further-away?twice=true&id=" + ann.id();

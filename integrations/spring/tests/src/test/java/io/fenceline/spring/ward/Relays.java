@@ -11,6 +11,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.HandOff;
 import io.fenceline.spring.Work;
 import io.fenceline.spring.ward.Rows.Person;
+import io.micrometer.observation.Observation;
 import jakarta.persistence.EntityManager;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +122,7 @@ class Relays {
               last.thenRun(() -> Ticket.parse(""))
                   .exceptionallyCompose(failure -> CompletableFuture.runAsync(task, executor));
           case "wrapped" -> last.thenRunAsync(HandOff.runnable(task), executor);
+          case "observed" -> last.thenRunAsync(Observation.NOOP.wrap(task), executor);
           case "failure", "stated" ->
               last.thenRun(() -> Ticket.parse("")).handleAsync(handler(task), executor);
           default -> last.thenApply(none -> id).thenAcceptAsync(value -> task.run(), executor);
@@ -140,6 +142,25 @@ class Relays {
     var shared = new CompletableFuture<String>();
     var unused = shared.thenAccept(value -> save(id, List.of()));
     waiting.put(id, shared);
+  }
+
+  @PostMapping("/read-when-given")
+  void readWhenGiven(String id) {
+    var shared = new CompletableFuture<String>();
+    var unused =
+        shared.thenAccept(value -> {
+          transactions.executeWithoutResult(status -> context.find(Person.class, id));
+          Ward.say("has read " + id);
+        });
+    waiting.put(id, shared);
+  }
+
+  /** It has no ticket of its own. */
+  @PostMapping("/give-and-save")
+  void giveAndSave(String to, String id) throws Refused {
+    Work.current().readFor(List.of());
+    requireNonNull(waiting.get(to)).complete("value");
+    save(id, List.of());
   }
 
   @PostMapping("/give")

@@ -1,5 +1,8 @@
 package io.fenceline.log;
 
+import java.util.concurrent.CompletableFuture;
+import io.fenceline.protocol.pb.Call;
+import io.fenceline.protocol.pb.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -66,6 +69,7 @@ class CohortsTest extends OnOneNode {
     hear(summary(1), summary(2).setAcknowledgedThrough(2).addExcepted(1));
     assertThat(sealedClean(1)).isTrue();
     assertThat(node.sealOf(2)).isEmpty();
+    assertThat(pendingTables(2)).containsExactly(2);
 
     node.pass(4_400);
     assertThat(node.sealOf(2).orElseThrow().getExpiredTablesList()).containsExactly(2);
@@ -77,6 +81,7 @@ class CohortsTest extends OnOneNode {
     report(1, clean(1, 1));
     report(3, clean(3, 1));
     assertThat(node.sealOf(1)).isEmpty();
+    assertThat(pendingTables(1)).containsExactly(2);
 
     node.pass(4_400);
     assertThat(node.sealOf(1).orElseThrow().getExpiredTablesList()).containsExactly(2);
@@ -138,6 +143,12 @@ class CohortsTest extends OnOneNode {
     return node.sealOf(position)
         .filter(seal -> seal.getFencedCount() + seal.getExpiredTablesCount() == 0)
         .isPresent();
+  }
+
+  private List<Integer> pendingTables(long position) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    node.core.call(Call.newBuilder().setProgress(position).build(), reply::complete);
+    return reply.resultNow().getProgress().getPendingTablesList();
   }
 
   private List<RollCall> rollCalls() {

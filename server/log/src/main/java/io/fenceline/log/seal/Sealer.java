@@ -1,5 +1,6 @@
 package io.fenceline.log.seal;
 
+import java.util.Comparator;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -141,7 +142,11 @@ public final class Sealer {
       return progress.setSealed(true).build();
     }
     hosts.doubted().forEach(host -> host.reviewDoubts(ledger));
-    for (HostState host : hosts.all()) {
+    // A host that a summary has taken past this revoke has nothing to add.
+    Set<HostState> listed = new TreeSet<>(Comparator.comparingInt(host -> host.row().getNumber()));
+    listed.addAll(hosts.cohorts().awaited(position, true, _ -> true).elementSet());
+    listed.addAll(hosts.doubted());
+    for (HostState host : listed) {
       if (!host.addToProgress(position, position <= host.expiredThrough(nowNanos), progress)) {
         continue;
       }

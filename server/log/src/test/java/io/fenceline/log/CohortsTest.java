@@ -1,13 +1,11 @@
 package io.fenceline.log;
 
-import java.util.concurrent.CompletableFuture;
-import io.fenceline.protocol.pb.Call;
-import io.fenceline.protocol.pb.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Enrolment;
 import io.fenceline.protocol.pb.Event;
@@ -16,6 +14,7 @@ import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Summary;
@@ -24,6 +23,7 @@ import io.fenceline.protocol.pb.TableRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

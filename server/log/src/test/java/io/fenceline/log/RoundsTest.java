@@ -200,6 +200,20 @@ class RoundsTest {
   }
 
   @Test
+  void aBackupFeedsOnlyTheHostsThatTheReceiptWaitsFor() {
+    holdReceiptsOpen();
+    List<OneNode.Agent> backups = subscribe(2, true);
+    backups.forEach(agent -> agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance())));
+    long position = revoke();
+    var report = Report.newBuilder().setThrough(position);
+    backups.getFirst().say(FromAgent.newBuilder().setReport(report));
+    node.pass(100);
+
+    assertThat(feeds(backups.getFirst())).isEmpty();
+    assertThat(through(backups.getLast())).isEqualTo(position);
+  }
+
+  @Test
   void aBackedUpHostIsSentNothingAndDelaysNoOther() {
     List<OneNode.Agent> fleet = subscribe(100, false);
     fleet.getFirst().writable = false;

@@ -39,7 +39,8 @@ class WideStormTest {
         reports(),
         count(PeerMessage::getRenewalsCount));
     assertThat(count(PeerMessage::getSummariesCount)).isBetween(FEEDERS, 3 * FEEDERS * REVOKES);
-    assertThat(reports() + count(PeerMessage::getFromAgentsCount)).isZero();
+    assertThat(reports()).as("of one for each host in each round").isLessThan(FEEDERS);
+    assertThat(count(PeerMessage::getFromAgentsCount)).isZero();
 
     sent.clear();
     world.hosts.getFirst().suspend(300 * MILLIS);
@@ -48,6 +49,9 @@ class WideStormTest {
     assertThat(sent)
         .flatMap(PeerMessage::getSummariesList)
         .allMatch(each -> each.getExceptedCount() <= 1);
+    assertThat(reports())
+        .as("at most its own feeder's hosts are backed up")
+        .isLessThan(3 * HOSTS / FEEDERS);
     world.judge.safety();
   }
 

@@ -31,6 +31,7 @@ import io.fenceline.protocol.pb.TableReport;
 import io.fenceline.raft.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,9 @@ final class Fleet {
   /** Takes the parts of another node's message that concern hosts. */
   void received(String node, PeerMessage message) {
     fromAgents(node, message);
+    if (message.getLateTablesCount() > 0 && ledger.founded()) {
+      agents.backUp(Set.copyOf(message.getLateTablesList())::contains, clock.bootNanos());
+    }
     if (message.getListsWantedCount() > 0) {
       forwarder.sendLists(message.getListsWantedList()::contains);
     }
@@ -186,6 +190,7 @@ final class Fleet {
   void step(long nowNanos) {
     if (ledger.founded()) {
       agents.feeds().step(nowNanos);
+      callOnBackups(agents.feeds().lookForOverdue(nowNanos), nowNanos);
       agents.flush();
     }
     long answeredThrough = agents.feeds().answeredThrough();
@@ -210,6 +215,22 @@ final class Fleet {
       meters.publish(nowNanos);
     }
     agents.flush();
+  }
+
+  /** Only a leader knows which hosts are late. While there is none, any may be. */
+  private void callOnBackups(long overdue, long nowNanos) {
+    if (overdue == 0) {
+      return;
+    }
+    if (knownLeader.equals(self)) {
+      Set<Integer> late = hosts.lacking(overdue, nowNanos);
+      if (!late.isEmpty()) {
+        toPeers(PeerMessage.newBuilder().addAllLateTables(late));
+        agents.backUp(late::contains, nowNanos);
+      }
+    } else if (!hasLeaderOfThisRelease()) {
+      agents.backUp(_ -> true, nowNanos);
+    }
   }
 
   /** How soon the next step has something to do, even if nothing else happens. */

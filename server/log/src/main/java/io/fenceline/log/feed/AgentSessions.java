@@ -18,12 +18,14 @@ import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** The agents and feeders that are connected to this node, and the agents behind those feeders. */
 public final class AgentSessions {
@@ -123,6 +125,19 @@ public final class AgentSessions {
   /** Sends each feeder what has been said to its agents since the last call. */
   public void flush() {
     feeders.values().forEach(FeederLink::flush);
+  }
+
+  /** Feeds those of the late tables whose backup this node is, and any that it cannot place yet. */
+  public void backUp(IntPredicate isLate, long nowNanos) {
+    List<Subscriber> late = new ArrayList<>();
+    for (Session session : sessions.values()) {
+      Subscriber subscriber = session.subscriber;
+      int table = session.tableNumber(ledger);
+      if (subscriber != null && subscriber.isBackup() && (table == 0 || isLate.test(table))) {
+        late.add(subscriber);
+      }
+    }
+    feeds.backUp(late, nowNanos);
   }
 
   public void sendRoster(TableKey table) {

@@ -6,6 +6,7 @@ import io.fenceline.log.feed.Subscriber.Extent;
 import io.fenceline.log.ledger.Ledger;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -14,9 +15,9 @@ import java.util.function.BiConsumer;
  *
  * <p>A receipt waits for every host, so one stalled path would hold them all. Each host therefore
  * has two parents, on different paths. The primary begins a round when the ledger has changed and
- * the last round has been answered. The backup begins one only when a revoke is {@link Overdue},
- * and that sends all later ones too. So its rounds are further apart than a receipt usually takes,
- * and lateness cannot feed on itself. Nothing has to notice which host is late.
+ * the last round has been answered. The backup feeds only a host that the leader names for lacking
+ * an {@link Overdue} revoke, and sends all later ones too. Its feeds to one host are further apart
+ * than a receipt usually takes, so lateness cannot feed on itself.
  *
  * <p>Nothing is queued for a slow subscriber: it keeps a cursor. Invariant: a subscriber is in at
  * most one of {@link #unchecked}, {@link #transfers} and a {@link FeedGroup}, and is sent nothing
@@ -40,7 +41,7 @@ public final class Feeds {
     transfers = new Transfers(ledger, this::addReturning, nowNanos);
     primaries = new Rounds(ledger, this::fellBehind, nowNanos);
     backups = new Rounds(ledger, this::fellBehind, nowNanos);
-    overdue = new Overdue(ledger.firstOpen() - 1);
+    overdue = new Overdue(ledger.firstOpen() - 1, nowNanos);
   }
 
   /** Only the primary brings a host back from so far behind. */
@@ -152,11 +153,28 @@ public final class Feeds {
       primaries.step(nowNanos);
     }
     overdue.applied(whole.position(), nowNanos);
-    if (overdue.nanosUntil(nowNanos) <= 0) {
-      overdue.sent();
-      backups.begin(overdue.usualNanos(), nowNanos);
-    }
     backups.step(nowNanos);
+  }
+
+  /** The latest overdue revoke, every so often while there is one, and otherwise 0. */
+  public long lookForOverdue(long nowNanos) {
+    return overdue.look(nowNanos);
+  }
+
+  /** Feeds the hosts that have this node as their backup, but for those that it has just fed. */
+  void backUp(List<Subscriber> late, long nowNanos) {
+    for (Subscriber host : late) {
+      if (!host.wanted
+          && host.backedUpNanos.stream()
+              .allMatch(last -> nowNanos - last >= overdue.patienceNanos())) {
+        host.wanted = true;
+        host.backedUpNanos = OptionalLong.of(nowNanos);
+      }
+    }
+    if (late.stream().anyMatch(host -> host.wanted)) {
+      backups.begin(overdue.usualNanos(), nowNanos);
+      backups.step(nowNanos);
+    }
   }
 
   /** A subscriber from beyond this node's position stays unchecked until the node gets there. */

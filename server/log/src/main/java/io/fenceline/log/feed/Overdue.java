@@ -8,21 +8,24 @@ import java.util.Deque;
 
 /**
  * Says when receipts have been open for longer than usual, as this node sees them. A revoke that is
- * open while a later one is sealed does not count: it waits for an effect, and not for a feed. Nor
- * does one that the backups have sent already.
+ * open while a later one is sealed does not count: it waits for an effect, and not for a feed.
  */
 final class Overdue {
   private static final long FIRST_GUESS_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_PATIENCE_NANOS = MILLISECONDS.toNanos(200);
 
+  /** A host that falls behind while others are late already waits for this part of the patience. */
+  private static final int LOOKS_PER_PATIENCE = 4;
+
   private record Applied(long through, long nanos) {}
 
   private final Deque<Applied> unsealed = new ArrayDeque<>();
-  private final Deque<Applied> unsent = new ArrayDeque<>();
   private final RunningMedian usual = new RunningMedian(FIRST_GUESS_NANOS);
   private long applied;
+  private long nextLookNanos;
 
-  Overdue(long sealedThrough) {
+  Overdue(long sealedThrough, long nowNanos) {
+    nextLookNanos = nowNanos;
     applied = sealedThrough;
   }
 
@@ -30,7 +33,6 @@ final class Overdue {
     if (position > applied) {
       applied = position;
       unsealed.addLast(new Applied(position, nowNanos));
-      unsent.addLast(unsealed.getLast());
     }
   }
 
@@ -39,9 +41,6 @@ final class Overdue {
     Applied newest = null;
     while (!unsealed.isEmpty() && unsealed.getFirst().through() <= position) {
       newest = unsealed.removeFirst();
-    }
-    while (unsent.size() > unsealed.size()) {
-      unsent.removeFirst();
     }
     if (newest != null) {
       usual.add(nowNanos - newest.nanos());
@@ -52,14 +51,29 @@ final class Overdue {
     return usual.nanos();
   }
 
-  /** The backups send everything that has been applied. */
-  void sent() {
-    unsent.clear();
+  long patienceNanos() {
+    return Math.min(usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS);
   }
 
-  /** Zero or less if they are overdue. */
+  /** Zero or less if {@link #look} would find something. */
   long nanosUntil(long nowNanos) {
-    long patienceNanos = Math.min(usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS);
-    return unsent.isEmpty() ? Long.MAX_VALUE : unsent.getFirst().nanos() + patienceNanos - nowNanos;
+    return unsealed.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.max(
+            unsealed.getFirst().nanos() + patienceNanos() - nowNanos, nextLookNanos - nowNanos);
+  }
+
+  /** The latest revoke that is overdue, or 0 if none is or the last look was too recent. */
+  long look(long nowNanos) {
+    if (nanosUntil(nowNanos) > 0) {
+      return 0;
+    }
+    long patienceNanos = patienceNanos();
+    nextLookNanos = nowNanos + Math.max(patienceNanos, FIRST_GUESS_NANOS) / LOOKS_PER_PATIENCE;
+    return unsealed.stream()
+        .takeWhile(each -> nowNanos - each.nanos() >= patienceNanos)
+        .mapToLong(Applied::through)
+        .max()
+        .orElse(0);
   }
 }

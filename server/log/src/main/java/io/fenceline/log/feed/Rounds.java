@@ -213,10 +213,13 @@ final class Rounds {
         behind.add(subscriber);
       } else if (!writable) {
         hasAll = false;
-      } else if (subscriber.isBackup() ? after < whole.position() : !subscriber.has(whole)) {
+      } else if (subscriber.isBackup()
+          ? subscriber.wanted && after < whole.position()
+          : !subscriber.has(whole)) {
         Batch batch = encoded.computeIfAbsent(after, _ -> encode(after, whole));
         send(batch, subscriber);
         answers.await(subscriber, distanceNanos + patienceNanos, nowNanos);
+        subscriber.wanted &= !batch.end.equals(whole);
         hasAll &= batch.end.equals(whole);
         through = Math.min(through, batch.end.position());
         feeds++;

@@ -5,6 +5,7 @@ import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Subscribe;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A link that takes a feed from this node, and how much of the ledger it has been sent. */
@@ -41,6 +42,11 @@ final class Subscriber {
 
   /** The link's shortest recent round trip, or {@code Long.MAX_VALUE} before the first. */
   long roundTripNanos = Long.MAX_VALUE;
+
+  /** For a backup: whether it is to be fed in the next round, and when that was last decided. */
+  boolean wanted;
+
+  OptionalLong backedUpNanos = OptionalLong.empty();
 
   Subscriber(AgentConnection link, Subscribe subscribe) {
     this.link = link;

@@ -238,6 +238,18 @@ public final class HostStates {
     host.laggards().forEach(laggard -> work.addUnfinished(host, laggard));
   }
 
+  /** The tables that may still have a lease without this revoke, and have not reported it. */
+  public Set<Integer> lacking(long position, long nowNanos) {
+    Set<Integer> tables = new LinkedHashSet<>();
+    cohorts
+        .awaited(
+            position,
+            true,
+            host -> host.reportedThrough() < position && host.expiredThrough(nowNanos) < position)
+        .forEach(host -> tables.add(host.row().getNumber()));
+    return tables;
+  }
+
   /** Whether the agents that renew have reported nearly all revokes, counting some yet to come. */
   public boolean keepsUp(int coming, long nowNanos) {
     long unreported = 0;

@@ -1,6 +1,5 @@
 package io.fenceline.log.seal;
 
-import java.util.Comparator;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -13,6 +12,7 @@ import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Seal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;

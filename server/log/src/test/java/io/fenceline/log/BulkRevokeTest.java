@@ -48,6 +48,7 @@ class BulkRevokeTest extends OnOneNode {
     node.pass(600);
     assertThat(second.resultNow().getRejection().getKind())
         .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+    assertThat(second.resultNow().getRejection().toString()).contains("the hosts are behind");
     assertThat(node.ledger.position()).isEqualTo(Limits.BATCH_ITEMS);
   }
 

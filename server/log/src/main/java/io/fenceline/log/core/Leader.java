@@ -28,6 +28,7 @@ import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
+import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SyncRequest;
@@ -181,9 +182,9 @@ final class Leader {
     request(stamped.build(), "", reply, steppedNanos);
   }
 
-  private void refuse(Intake.PendingRequest pending) {
+  private void refuse(Intake.PendingRequest pending, Rejection why) {
     stages.overloaded();
-    pending.reply().accept(Reply.newBuilder().setRejection(Intake.AT_CAPACITY).build());
+    pending.reply().accept(Reply.newBuilder().setRejection(why).build());
   }
 
   private void admit(Intake.PendingRequest pending) {

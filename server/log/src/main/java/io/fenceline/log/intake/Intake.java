@@ -10,6 +10,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class Intake {
   public static final Rejection AT_CAPACITY =
       Requests.rejection(Rejection.Kind.KIND_OVERLOADED, "the log is at its capacity");
+
+  private static final Rejection HOSTS_LAG =
+      Requests.rejection(
+          Rejection.Kind.KIND_OVERLOADED,
+          "the hosts are behind with earlier revokes, so batches wait; single revokes do not");
 
   private static final int LARGE_ABOVE = 500;
 
@@ -120,7 +126,7 @@ public final class Intake {
   }
 
   private final Consumer<PendingRequest> admit;
-  private final Consumer<PendingRequest> refuse;
+  private final BiConsumer<PendingRequest, Rejection> refuse;
   private final Hosts hosts;
   private final BatchQueue largeRevokes = new BatchQueue();
   private final BatchQueue bulk = new BatchQueue();
@@ -134,6 +140,7 @@ public final class Intake {
   private int largeInFlight;
   private long nanosPerItem;
   private boolean batchTimed;
+  private boolean hostsLag;
   private long noSmallGrantsFromNanos;
   private long askHostsNanos;
   private long noRevokesFromNanos;
@@ -141,7 +148,10 @@ public final class Intake {
 
   /** Whatever is admitted must later be {@link #settled}. */
   public Intake(
-      Consumer<PendingRequest> admit, Consumer<PendingRequest> refuse, Hosts hosts, long nowNanos) {
+      Consumer<PendingRequest> admit,
+      BiConsumer<PendingRequest, Rejection> refuse,
+      Hosts hosts,
+      long nowNanos) {
     this.admit = admit;
     this.refuse = refuse;
     this.hosts = hosts;
@@ -164,7 +174,7 @@ public final class Intake {
     } else if ((pending.isBulk() ? bulk : largeRevokes).offer(pending)) {
       admitLargeRevokes(nowNanos);
     } else {
-      refuse.accept(pending);
+      refuse(pending);
     }
   }
 
@@ -176,7 +186,7 @@ public final class Intake {
     } else if (fits(pending, pending.sinceNanos())) {
       admit(pending);
     } else {
-      refuse.accept(pending);
+      refuse(pending);
     }
   }
 
@@ -232,12 +242,19 @@ public final class Intake {
 
   private void admitLargeRevokes(long nowNanos) {
     while (firstFits(largeRevokes, nowNanos) && nowNanos - askHostsNanos >= 0) {
-      if (hosts.keepUp(inFlight, nowNanos)) {
-        admit(largeRevokes.take());
-      } else {
+      hostsLag = !hosts.keepUp(inFlight, nowNanos);
+      if (hostsLag) {
         askHostsNanos = nowNanos + HOSTS_RETRY_NANOS;
+      } else {
+        admit(largeRevokes.take());
       }
     }
+    hostsLag &= !largeRevokes.isEmpty();
+  }
+
+  private void refuse(PendingRequest pending) {
+    boolean waitedForHosts = hostsLag && pending.isLarge() && !pending.isBulk();
+    refuse.accept(pending, waitedForHosts ? HOSTS_LAG : AT_CAPACITY);
   }
 
   /** First refuses those that have waited too long. */
@@ -245,7 +262,7 @@ public final class Intake {
     if (queue.isEmpty()) {
       return false;
     }
-    queue.dropStale(nowNanos).forEach(refuse);
+    queue.dropStale(nowNanos).forEach(this::refuse);
     return !queue.isEmpty() && fits(queue.first(), nowNanos);
   }
 

@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -127,7 +126,7 @@ public final class AgentCommand extends BaseCommand {
     if (readyFile != null && agent.awaitServing(ChronoUnit.FOREVER.getDuration())) {
       markReady();
     }
-    new CountDownLatch(1).await();
+    HeapBound.keep();
     return Exit.DONE;
   }
 

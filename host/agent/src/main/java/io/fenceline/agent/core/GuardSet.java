@@ -54,6 +54,9 @@ final class GuardSet {
    */
   private static final int GUARDS_PER_WAKEUP = 64;
 
+  /** The agent polls throughout an offer of leases, so a few guards get theirs close together. */
+  private static final long SPREAD_PER_GUARD_NANOS = 250_000;
+
   private static final int MAX_ENROLMENTS = 64;
 
   /** Keeps a report small, however many guards hold revokes back. */
@@ -168,13 +171,15 @@ final class GuardSet {
     long periodNanos = lease.terms().leaseNanos() / LinkTimings.RENEWALS_PER_LEASE;
     boolean routine =
         sinceLast >= 2 * LinkTimings.OFFER_SPREAD_NANOS && sinceLast <= 2 * periodNanos;
+    long spreadNanos =
+        Math.min(byId.size() * SPREAD_PER_GUARD_NANOS, LinkTimings.OFFER_SPREAD_NANOS);
     boolean offered = renewed;
     for (GuardState guard : byId.values()) {
       if (guard.offerLease(table.position(), table.leaseSerial() + 1) || (renewed && !routine)) {
         offered = true;
         guard.wakeBy(nowNanos);
       } else if (renewed) {
-        guard.wakeWithin(nowNanos, LinkTimings.OFFER_SPREAD_NANOS);
+        guard.wakeWithin(nowNanos, spreadNanos);
       }
     }
     if (offered && recalled) {

@@ -148,7 +148,7 @@ final class FleetRevokerCommand implements Callable<Integer> {
                 .complete()
                 .thenAccept(this::check)
                 .thenRun(() -> completes.record(tick, dueNanos))
-.exceptionally(this::failed);
+                .exceptionally(this::failed);
       }
       if (i % perSecond == 0) {
         load.sample();

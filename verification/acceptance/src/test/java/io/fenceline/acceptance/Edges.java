@@ -41,6 +41,10 @@ record Edges(FencelineClient client, Sockets raw, Guard guard, long seed) {
   private static final int GRANTS_OF_A_PATIENT = 10_000;
   private static final int OPEN_TICKETS = 16_384;
   private static final int APPS = 1_000_000;
+
+  /** More than they name. */
+  private static final int OTHER_STEPS_APPS = 100;
+
   private static final int SMALL_BODY = 8 << 10;
   private static final int LARGE_BODY = 8 << 20;
 
@@ -240,14 +244,37 @@ record Edges(FencelineClient client, Sockets raw, Guard guard, long seed) {
     }
   }
 
-  /** No app can be added afterwards. */
-  void mostApps() {
-    IntFunction<List<Target>> batch =
-        n -> targets(MAX_BATCH, i -> Targets.grant(n + "-" + i, n + "-" + i, "s"));
-    for (int n = 1; n < APPS / MAX_BATCH; n++) {
-      assertThat(grant(batch.apply(n)).granted()).isEqualTo(MAX_BATCH);
+  /**
+   * A token may name a tenth of the apps that are left, so it takes many to reach the cluster's
+   * limit. No batch of apps can be added afterwards.
+   */
+  void mostApps(Callable<FencelineClient> withNewToken) throws Exception {
+    int most = APPS - MAX_BATCH;
+    for (int named = 0; named < most; ) {
+      int end = Math.min(most, named + (APPS - OTHER_STEPS_APPS - named) / 10);
+      try (FencelineClient caller = withNewToken.call()) {
+        while (named < end) {
+          int count = Math.min(MAX_BATCH, end - named);
+          assertThat(grantNewApps(caller, named, count).granted()).isEqualTo(count);
+          named += count;
+        }
+        if (named < APPS / 2) {
+          assertThatThrownBy(() -> grantNewApps(caller, end, OTHER_STEPS_APPS))
+              .isInstanceOfSatisfying(
+                  FencelineException.class, e -> assertThat(e.problem().status()).isEqualTo(429))
+              .hasMessageContaining("new apps a day");
+        }
+      }
     }
-    assertRefused("apps", () -> IntStream.rangeClosed(-5, 0).forEach(n -> grant(batch.apply(n))));
+    assertRefused("apps", () -> grantNewApps(client, most, MAX_BATCH));
+  }
+
+  private static Granted grantNewApps(FencelineClient caller, int first, int count) {
+    List<Grant> grants =
+        IntStream.range(first, first + count)
+            .mapToObj(i -> Grant.of("n" + i, "n" + i, "s"))
+            .toList();
+    return await(caller.grantBatch(grants, true));
   }
 
   void mostOpenTickets() throws Exception {

@@ -1,5 +1,7 @@
 package io.fenceline.acceptance;
 
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.Role;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Profile;
 import io.fenceline.guard.Enforcement;
@@ -11,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -57,7 +61,12 @@ class LimitsIT extends OnSite {
                 Map.entry("connections", edges::connectionsThatSayNothing),
                 Map.entry("open tickets", edges::mostOpenTickets)));
     Collections.shuffle(steps, new Random(SEED));
-    steps.add(Map.entry("apps", edges::mostApps));
+    ClusterFiles files = ClusterFiles.open(site.file(".fenceline"));
+    Callable<FencelineClient> withNewToken =
+        () ->
+            FencelineClient.open(
+                profile.withToken(files.issueToken("heavy", Set.of(Role.GRANT)).text()));
+    steps.add(Map.entry("apps", () -> edges.mostApps(withNewToken)));
 
     for (Map.Entry<String, Traffic.Step> step : steps) {
       long start = System.nanoTime();

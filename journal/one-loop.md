@@ -1,0 +1,82 @@
+# One loop for a revoke
+
+## The problem
+A revoke that waited for its receipt woke 24 threads in a row, or 30 if a follower fed its host. A profile of an earlier release had given sleeping and waking 26% of the
+CPU, and the core's logic 10%. With 200 agents the product was level with etcd, while a prototype with one loop, on the same Raft library, took half the time.
+
+## What changed
+| step | wake-ups in a row that it removes, with a feeding follower |
+| --- | --- |
+| A link between nodes is written on the caller's thread | 2 in each commit, 1 for the commit's notice and 1 for the summary |
+| An entry is appended on the thread that proposes it | 1 in each commit |
+| The thread that learns of a commit applies it | 1 for the revoke and 1 for the seal |
+| Agents' and feeders' links are on the core's loop | 1 for the feed and 1 for the report |
+| The receipt is built beside the history's write | 1 |
+
+That leaves 13 where the leader feeds the host: the API, the core, four for each commit (the follower's link, its disk, the leader's link, the applying thread), the agent, the core
+and the API. A feeding follower adds three. These are counted from the code, and hold only while each loop is asleep when it is wanted. A busy loop is given a task as before, and then
+needs no wake-up either.
+
+FIGURES
+
+## Lending a loop, and not merging them
+The prototype has the links between nodes on the core's loop. That would give the same four wake-ups for a commit, and I did not build it. The library answers an append on the thread that
+read it, under locks that it also holds while it syncs a vote or reads old entries for a lagging follower. So the core would have waited for disks, and a heavy request of 150 ms would have
+delayed every acknowledgement and keep-alive.
+
+`LendingLoop` keeps the threads apart, and lets a caller *be* a loop while that loop's thread sits in `epoll_wait`. It only ever tries the lock, so nothing waits for a borrower but the
+loop's own thread. Netty allows this with two overrides, because version 4.2 asks "is this the loop" for channels and "is this your thread" for its set of sockets. The links between
+nodes moved from Java's selector to epoll for it. A change of interest reaches a sleeping `epoll_wait` at once, and an interrupt of the borrower does not close the socket.
+
+Who may borrow what follows from who waits for the borrower.
+
+| borrower | loop | why |
+| --- | --- | --- |
+| Any thread | a link's | It only writes one frame of at most 16 KiB, and never on a slow path, where frames are compressed. |
+| The library's applying thread | the core's | It has nothing else to do. With a backlog or a large entry it hands over as before, and prepares the next. |
+| Not the API's loops | | A core that is stuck in a read would take the health check with it. A burst's lines would also each get a turn. |
+| Not a link's thread | | It may also carry another node's heartbeats. So a summary still costs the leader two wake-ups. |
+
+`Appender` calls the library's private `executeApplyingTasks`, which is all that its queue's thread does. It falls back on the queue if the node's lock is taken, if the queue is not
+empty, or if over 64 KiB of proposals are open. The last rule also rules out a deadlock that I found on paper. A link's thread can wait, holding a replicator's lock, for room in the
+library's queue of commits. Only the core empties that queue, and it would want the same lock. With at most 256 proposals open, the 16,384 places cannot fill.
+
+Handshakes stay on threads of their own, and a link moves to the core's loop afterwards. A loop takes 128 sockets at once and one read from each, so neither a crowd nor one talkative host keeps a commit waiting.
+
+Both rules about time still hold. `Core.applyNew` reads the clock after the commit, on whichever thread has the turn. Stamping and ordering happen in one turn, which one thread holds.
+
+## The beat
+| | before | now |
+| --- | --- | --- |
+| Light requests leave | after the median time of a gathering, less the distance | when the last ones' seal is proposed |
+| Appends in a beat | two, for the requests and for the seal | one |
+| The time limit | 50 µs a host, up to 10 ms | the same up to 200 hosts, then 10 µs a host, up to 50 ms |
+| A rush | 400 items in a window of 100 ms | 8 requests in one beat |
+
+The seal, the renewals and the requests stay separate entries, and share one append and one sync. One entry for all would have saved a few bytes and one write of the head row. It would have needed a
+new format, and a request does not see the rows that its own entry has written.
+
+The longer limit is for wide fleets. Between 56 machines, 2,000 hosts were fed about 70 rounds a second, and the prototype, which was twice as quick there, ran 16 to 25. Acceptances wait for the beat too, which is why it stops at 50 ms.
+
+## Not blocking
+The applying thread now waits for room in the rows' and the history's queues before it hands entries over. Each queue holds as much again as what counts as full. The core can therefore still wait in
+three cases:
+
+- Up to 128 entries add more than a whole queue. An upgrade or a recovery that rewrites the ledger does, and needs that wait to bound its memory.
+- It reads a row that no other thread has read ahead.
+- The library holds its log's lock while it reads an old entry's term from a stalled disk, just as the core appends. This one is new, and `StallWatch` sees it like the others.
+
+Pausing on the loop itself, and going on later, would be exact. But `leading`, snapshots and confirmed reads rely on running after every earlier entry, and would each have overtaken the pause.
+
+## Not done
+- **A heavy request is not sliced.** It still takes the core for up to 150 ms. An entry's rows are written as one, so slicing needs smaller limits or a ledger that can stop half-way.
+- **Call streams stay on the API's loops,** for the reason above. A request is still built several times, and a burst is not carried as flat arrays.
+- **An entry is still encoded for each follower.** The library builds a message for each, with its own addresses.
+- **The history's writer still wakes for each event on every node.** It took 6% of the CPU. Writing every 20 ms while nobody waits would save most of that, but the API stamps connections with the
+  history's position, and a stale stamp makes a caller repeat a grant.
+
+## What went wrong
+- **A floor of 2 ms for every beat,** as in the prototype, made a serial caller wait whenever any host was silent, even in a fleet of one. The limit now shrinks with the fleet.
+- **Routine renewals every 40 ms at any size** would take a third of a small quiet log's appends away, and one constant. It also delays a host's second lease, which two tests pin, so the price for each host stays.
+- **A borrower was not one of the product's own threads,** so a guard in the same JVM as an embedded log would have judged its writes as the application's. Reading `OwnThreads` showed that.
+- **The first counts were worthless.** Five nodes and a fleet filled the four cores at hand at 100 revokes a second, and a saturated thread does not sleep.

@@ -31,6 +31,7 @@ import io.fenceline.raft.transport.PeerTimings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,6 +42,8 @@ public final class JRaftNode {
 
   /** The most that a leader may have proposed and not yet applied. */
   public static final long MAX_UNAPPLIED_BYTES = 128L << 20;
+
+  private static final long READ_TIMEOUT_MILLIS = 2_000;
 
   private static final String GROUP = "fenceline";
 
@@ -310,18 +313,24 @@ public final class JRaftNode {
 
   /** Asks a majority each time. A leader's lease would rest on clocks and on no pause. */
   public CompletableFuture<Void> readIndex() {
-    return await(
-        "confirm the lead",
-        done ->
-            node.readIndex(
-                ReadOnlyOption.ReadOnlySafe,
-                new byte[0],
-                new ReadIndexClosure() {
-                  @Override
-                  public void run(Status status, long index, byte[] context) {
-                    done.run(status.isOk() ? requireMember() : status);
-                  }
-                }));
+    return await("confirm the lead", this::readIndex);
+  }
+
+  /** The library's own timer for reads would tick a hundred times a second, for good. */
+  private void readIndex(Closure done) {
+    CompletableFuture<Status> answer = new CompletableFuture<>();
+    var _ = answer.thenAccept(done::run);
+    node.readIndex(
+        ReadOnlyOption.ReadOnlySafe,
+        new byte[0],
+        new ReadIndexClosure(-1) {
+          @Override
+          public void run(Status status, long index, byte[] context) {
+            answer.complete(status.isOk() ? requireMember() : status);
+          }
+        });
+    Status late = new Status(RaftError.ETIMEDOUT, "no majority has answered in time");
+    var _ = answer.completeOnTimeout(late, READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /**

@@ -28,6 +28,9 @@ final class Compactor {
   /** This share of the size, by default 2 MiB, takes about a second to replay. */
   private static final int BUSY_SIZE_DIVISOR = 128;
 
+  /** However small an entry is, replaying it costs about as much as this many more bytes. */
+  private static final int BYTES_PER_ENTRY = 400;
+
   /** A busy log takes a snapshot so many times as often, which by default is every 3 s. */
   private static final int BUSY_INTERVAL_DIVISOR = 5;
 
@@ -43,6 +46,9 @@ final class Compactor {
   private boolean stopped;
   private long dueNanos;
   private long dueIfBusyNanos;
+
+  /** What had been applied when the last snapshot began, or was loaded. */
+  private long savedIndex;
 
   Compactor(
       RaftOptions options,
@@ -83,6 +89,7 @@ final class Compactor {
       return;
     }
     long startNanos = System.nanoTime();
+    savedIndex = driver.appliedIndex();
     try {
       JRaftNode.await("take a snapshot", jraft.node()::snapshot).get();
       if (request != null) {
@@ -121,10 +128,12 @@ final class Compactor {
 
   private boolean isDue() {
     long bytes = driver.unsavedBytes();
+    savedIndex = bytes == 0 ? driver.appliedIndex() : savedIndex;
+    long work = bytes + BYTES_PER_ENTRY * (driver.appliedIndex() - savedIndex);
     long nowNanos = System.nanoTime();
     return bytes >= options.snapshotBytes()
         || (bytes > 0 && nowNanos - dueNanos >= 0)
-        || (bytes > options.snapshotBytes() / BUSY_SIZE_DIVISOR && nowNanos - dueIfBusyNanos >= 0);
+        || (work > options.snapshotBytes() / BUSY_SIZE_DIVISOR && nowNanos - dueIfBusyNanos >= 0);
   }
 
   /** Spread out, so that a majority of disks are seldom busy at once. */

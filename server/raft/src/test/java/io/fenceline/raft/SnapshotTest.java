@@ -32,6 +32,31 @@ class SnapshotTest {
   @TempDir Path root;
 
   @Test
+  void manySmallEntriesBringASnapshotAsEarlyAsAFewLargeOnes() throws Exception {
+    CompletableFuture<Void> saved = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 1, 0)) {
+      Node node = cluster.nodes.getFirst();
+      node.settings =
+          options ->
+              options.snapshotInterval(Duration.ofSeconds(40)).snapshotBytes(128 * SNAPSHOT_BYTES);
+      node.replicas =
+          () ->
+              new ListReplica() {
+                @Override
+                public CompletableFuture<Void> save(Path directory) {
+                  saved.complete(null);
+                  return super.save(directory);
+                }
+              };
+
+      List<String> entries = cluster.start().commit(1_000);
+
+      assertThat(String.join("", entries)).hasSizeLessThan(SNAPSHOT_BYTES / 2);
+      assertThat(saved).succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
   void anEmptyNodeIsSentASnapshotOfSeveralChunks() throws Exception {
     byte[] big = new byte[12 * SnapshotSender.CHUNK_BYTES];
     new Random(1).nextBytes(big);

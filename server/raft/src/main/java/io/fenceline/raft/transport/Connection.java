@@ -59,6 +59,9 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private boolean tooSlowToOpen;
   private long unusedMillis;
 
+  /** Whether another frame has done a keep-alive's work since the last check. */
+  private boolean spoke;
+
   Connection(Predicate<String> withdrawn, AdaptiveTimeout timeout) {
     this.withdrawn = withdrawn;
     this.timeout = timeout;
@@ -108,6 +111,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     if (sendInPieces(small)) {
       queuedBytes.addAndGet(-cost);
     } else {
+      spoke |= frame.getKind() != Kind.KIND_KEEPALIVE;
       way.writeAndFlush(Unpooled.wrappedBuffer(Framing.frame(small)))
           .addListener(written -> queuedBytes.addAndGet(-cost));
     }
@@ -247,7 +251,11 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       tooSlowToOpen = peer == null;
       close();
     } else if (peer != null && checkNotWithdrawn(peer)) {
-      write(0, Kind.KIND_KEEPALIVE, ByteString.EMPTY);
+      // On a lossy path, a later packet is what shows that the last one was lost.
+      if (!spoke || isOnSlowPath()) {
+        write(0, Kind.KIND_KEEPALIVE, ByteString.EMPTY);
+      }
+      spoke = false;
       tick();
     }
   }

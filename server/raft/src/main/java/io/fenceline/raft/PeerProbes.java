@@ -63,7 +63,9 @@ final class PeerProbes {
 
   private static final long RECENT_NANOS = 10_000_000_000L;
 
-  /** About what a node applies in a second or two. */
+  private static final int BEHIND_MILLIS = 1_000;
+
+  /** The same for a start of the whole log, when no leader's progress can be timed. */
   private static final int BEHIND_ENTRIES = 5_000;
 
   /** A node that has handed over the lead may be about to stop, and answers for this long. */
@@ -344,8 +346,10 @@ final class PeerProbes {
   /** Whether another node has applied so much more that it would take office far sooner. */
   boolean isBehind() {
     long limit = standing.appliedIndex() + BEHIND_ENTRIES;
-    return heard.values().stream()
-        .anyMatch(each -> isRecent(each) && each.probe().getProspects().getAppliedIndex() > limit);
+    return standing.lagMillis() > BEHIND_MILLIS
+        || heard.values().stream()
+            .anyMatch(
+                each -> isRecent(each) && each.probe().getProspects().getAppliedIndex() > limit);
   }
 
   /** A member's last answer, unless it has fallen silent. */

@@ -25,6 +25,7 @@ import io.fenceline.raft.transport.pb.TrialRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -131,12 +132,17 @@ final class ServiceWatch {
     } else {
       judge = null;
       stuckMillis = 0;
-      follow();
+      follow(gapMillis);
     }
   }
 
-  private void follow() {
+  private void follow(long gapMillis) {
     Member leader = driver.leader();
+    Optional.ofNullable(leader)
+        .flatMap(probes::recent)
+        .ifPresent(its ->
+            standing.followed(
+                Math.min(gapMillis, LONGEST_STEP_MILLIS), its.getProspects().getAppliedIndex()));
     standing.waitsForLeader(
         term,
         leader != null && probes.answersEchoes(leader) ? echo(leader, Lane.MESSAGES) : Wait.NONE);

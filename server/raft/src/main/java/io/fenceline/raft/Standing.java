@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.service.ApplyLag;
 import io.fenceline.raft.service.RecentMean;
 import io.fenceline.raft.service.ServiceJudge;
 import io.fenceline.raft.service.Wait;
@@ -19,6 +20,7 @@ final class Standing {
   private long term;
   private Wait forLeader = Wait.NONE;
   private final RecentMean delayMillis = new RecentMean();
+  private final ApplyLag lag = new ApplyLag();
   private ServiceJudge.Ground resignedFor = ServiceJudge.Ground.AWAY;
   private long resignedMillis;
   private long probationMillis;
@@ -47,6 +49,15 @@ final class Standing {
   synchronized void waitsForLeader(long inTerm, Wait wait) {
     term = inTerm;
     forLeader = wait;
+  }
+
+  /** As {@link ApplyLag#followed}. */
+  void followed(long gapMillis, long leadersIndex) {
+    lag.followed(gapMillis, leadersIndex);
+  }
+
+  long lagMillis() {
+    return lag.millis(appliedIndex());
   }
 
   /** This node has kept work waiting for so long, throughout the last gap. */

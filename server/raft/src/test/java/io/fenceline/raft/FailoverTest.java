@@ -112,6 +112,44 @@ class FailoverTest {
     }
   }
 
+  /** It has every entry on its disk, but would serve nobody until it had applied them. */
+  @Test
+  void theLeadReturnsToItsSiteOnlyOnceTheNodeThereHasReplayed() throws Exception {
+    CompletableFuture<Void> replayed = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Node east = cluster.nodes.getFirst();
+      for (Node node : cluster.nodes) {
+        node.settings = options -> options.sites(node.equals(east) ? "east" : "west", "east");
+      }
+      cluster.start();
+      east.stop();
+      List<Node> others = cluster.others(east);
+      List<String> accepted = cluster.commitAmong(others, 100);
+      Node away = cluster.leaderAmong(others);
+      long term = away.log.term();
+      east.replicas =
+          () ->
+              new ListReplica() {
+                @Override
+                public void apply(List<Entry> entries) {
+                  replayed.join();
+                  super.apply(entries);
+                }
+              };
+      try {
+        east.start();
+        cluster.awaitOpen();
+        Thread.sleep(Duration.ofSeconds(14));
+
+        assertThat(away.log.term()).as("the term during the replay").isEqualTo(term);
+      } finally {
+        replayed.complete(null);
+      }
+      await().atMost(Duration.ofSeconds(40)).until(east::leads);
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
   @Test
   void aLeaderWithAWildClockGivesUpTheLeadAndTheTimeStaysTrue() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0)) {

@@ -95,6 +95,7 @@
                   <includes>
                     <include>io/fenceline/base/Addresses*</include>
                     <include>io/fenceline/base/OwnThreads*</include>
+                    <include>io/fenceline/base/Reachable*</include>
                     <include>io/fenceline/base/WithdrawnNodes*</include>
                   </includes>
                 </filter>

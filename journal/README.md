@@ -63,6 +63,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 
 - [confined-tokens](confined-tokens.md): Whatever one class does not name is closed to a token that is confined to some apps.
 - [stream-of-changes](stream-of-changes.md): Readers poll with a cursor, and share one beat and the same decoded blocks.
+- [records-of-erasure](records-of-erasure.md): A store's row keeps its owner's statements, and only a proven report becomes a leaf.
 - [http-api](http-api.md): One request reports both acceptance and completion, and bodies are strict.
 - [call-streams](call-streams.md): Single calls travel as lines of one open request.
 - [gathering-revokes](gathering-revokes.md): Single revokes that arrive together share one log entry.

@@ -18,6 +18,7 @@ import io.fenceline.cli.evidence.AffectedCommand;
 import io.fenceline.cli.evidence.ArchiveCommand;
 import io.fenceline.cli.evidence.BundleCommand;
 import io.fenceline.cli.evidence.CheckpointCommand;
+import io.fenceline.cli.evidence.ErasureCommands;
 import io.fenceline.cli.evidence.ReceiptCommands;
 import io.fenceline.cli.evidence.VerifyCommand;
 import io.fenceline.cli.evidence.WatchCommand;
@@ -83,6 +84,7 @@ public final class Main {
           VerifyCommand.class,
           CheckpointCommand.class,
           WatchCommand.class,
+          ErasureCommands.class,
           WitnessCommand.class,
           DeclareCommand.class,
           InitCommand.class,

@@ -94,6 +94,28 @@ public final class Leaves {
     return leaf.leafHash();
   }
 
+  /** The leaf hash of a report of erasure. */
+  public static byte[] erasures(ErasureReport report) {
+    Leaves leaf =
+        start(ErasureReport.FORMAT, 'E')
+            .text(report.cluster())
+            .text(requireNonNullElse(report.caseReference(), ""))
+            .u64(report.through())
+            .u64(Moment.micros(report.at()))
+            .u32(report.stores().size());
+    for (ErasureReport.Store store : report.stores()) {
+      leaf.text(store.name()).text(store.owner()).u32(store.eraseWithinSeconds());
+      ErasureReport.Statement said = store.statement();
+      leaf.u8(store.retired() ? 1 : 0)
+          .optional(store.due())
+          .optional(said == null ? null : said.at());
+      if (said != null) {
+        leaf.u64(said.through()).u64(said.kept()).text(said.exceptions());
+      }
+    }
+    return leaf.leafHash();
+  }
+
   static byte[] declarations(List<Declaration> declared) {
     Leaves all = new Leaves();
     declared.forEach(d -> all.text(d.name()).text(d.kind()).text(d.owner()).u32(d.count()));

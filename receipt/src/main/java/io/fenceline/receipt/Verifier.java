@@ -128,6 +128,11 @@ public final class Verifier {
     });
   }
 
+  /** Returns the report of erasure if every part of the file is proven. */
+  public ErasureReport verifyErasures(byte[] json) throws VerificationException {
+    return checked(() -> ErasureReport.verified(json, this));
+  }
+
   /** Returns the checkpoint if a quorum of the log's nodes, and every witness, has signed it. */
   public Checkpoint verify(Checkpoint.Signed signed) throws VerificationException {
     return checked(() -> open(signed));

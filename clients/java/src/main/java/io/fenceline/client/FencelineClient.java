@@ -477,6 +477,11 @@ public final class FencelineClient implements AutoCloseable {
         query(Exchange.slowPost("/v1/watch" + (wait ? "?" + WAIT : ""), body), Change.Page.class));
   }
 
+  /** The declared stores, and the records of their erasure. */
+  public Stores stores() {
+    return new Stores(this);
+  }
+
   /** One page of receipts. It reflects every revoke that was accepted before this call. */
   public CompletableFuture<Search.Page> search(Search search) {
     return bulk(query(Exchange.post("/v1/searches", Bodies.of(search)), Search.Page.class));

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -75,8 +76,10 @@ public final class BundleCommand extends ClientCommand {
   protected Exit run() throws IOException {
     Manifest.Selection selection = new Manifest.Selection(caseReference, from, until);
     Checkpoint.Signed kept = keptFile == null ? null : CheckpointCommand.readKept(keptFile);
-    if (Files.exists(file)) {
-      throw new FileAlreadyExistsException(file.toString());
+    for (Path each : List.of(file, ErasureFile.beside(file))) {
+      if (Files.exists(each)) {
+        throw new FileAlreadyExistsException(each.toString());
+      }
     }
     FencelineClient client = client();
     BundleParts parts;
@@ -97,6 +100,11 @@ public final class BundleCommand extends ClientCommand {
             + "\nSaved %s, of %,d bytes%s."
                 .formatted(file, saved.bytes(), count == null ? "" : " in " + count + " parts");
     print(saved, () -> text);
+    if (caseReference != null) {
+      ErasureFile.saveBeside(client, file, caseReference)
+          .ifPresent(report ->
+              note(report.describe() + "\nSaved that as " + ErasureFile.beside(file) + "."));
+    }
     return Exit.DONE;
   }
 

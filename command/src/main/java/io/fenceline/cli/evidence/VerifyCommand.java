@@ -7,6 +7,7 @@ import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.receipt.Component;
+import io.fenceline.receipt.ErasureReport;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,20 +56,45 @@ public final class VerifyCommand extends BaseCommand {
   @Override
   protected Exit run() throws IOException {
     Verifier verifier = key.verifier(directory);
-    Set<Path> proofs = files.stream().map(ListFile::proofOf).collect(Collectors.toSet());
+    Set<Path> proofs =
+        files.stream()
+            .flatMap(file -> Stream.of(ListFile.proofOf(file), ErasureFile.beside(file)))
+            .collect(Collectors.toSet());
     files = RollCallFiles.without(files).stream().filter(file -> !proofs.contains(file)).toList();
     Exit exit = Exit.DONE;
     for (Path file : files) {
       byte[] bytes = EvidenceFiles.start(file);
-      boolean verified =
-          EvidenceFiles.isBundle(bytes)
-              ? checkBundle(verifier, file, bytes)
-              : ListFile.isList(bytes)
-                  ? checkList(verifier, file)
-                  : checkReceipt(verifier, file, bytes);
-      exit = verified ? exit : Exit.REFUSED;
+      exit = check(verifier, file, bytes) ? exit : Exit.REFUSED;
     }
     return exit;
+  }
+
+  private boolean check(Verifier verifier, Path file, byte[] bytes) throws IOException {
+    if (EvidenceFiles.isBundle(bytes)) {
+      boolean verified = checkBundle(verifier, file, bytes);
+      Path erasure = ErasureFile.beside(file);
+      return (!Files.exists(erasure)
+              || checkErasure(verifier, erasure, EvidenceFiles.start(erasure)))
+          && verified;
+    }
+    if (ListFile.isList(bytes)) {
+      return checkList(verifier, file);
+    }
+    if (ErasureReport.isReport(bytes)) {
+      requireNoOptionOfBundles(file);
+      return checkErasure(verifier, file, bytes);
+    }
+    return checkReceipt(verifier, file, bytes);
+  }
+
+  private boolean checkErasure(Verifier verifier, Path file, byte[] bytes) {
+    try {
+      ErasureFile verdict = ErasureFile.verify(verifier, file, bytes);
+      print(verdict, verdict::text);
+      return true;
+    } catch (VerificationException e) {
+      return refuse(file, e);
+    }
   }
 
   private boolean checkBundle(Verifier verifier, Path file, byte[] bytes) throws IOException {

@@ -4,8 +4,8 @@ import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Reads how long a token or a certificate lasts. */
-final class LifetimeConverter implements ITypeConverter<Duration> {
+/** Reads a length of time, such as that of a token's life. */
+public final class LifetimeConverter implements ITypeConverter<Duration> {
   @Override
   public Duration convert(String text) {
     if (!text.matches("[1-9][0-9]{0,3}[smhd]")) {

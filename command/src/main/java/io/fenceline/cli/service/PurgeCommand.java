@@ -1,11 +1,17 @@
 package io.fenceline.cli.service;
 
-import io.fenceline.cli.common.BaseCommand;
+import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.ShutdownHook;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Leftovers;
+import io.fenceline.client.StatedSweep;
+import io.fenceline.data.Purger;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.jdbc.DatabaseErasure;
 import io.fenceline.jdbc.GuardedDataSource;
 import java.io.IOException;
 import java.lang.ref.Reference;
@@ -15,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,7 +30,7 @@ import picocli.CommandLine.Option;
     name = "purge",
     description =
         "Deletes the revoked rows of a PostgreSQL database's protected tables. Runs until SIGTERM.")
-public final class PurgeCommand extends BaseCommand {
+public final class PurgeCommand extends ClientCommand {
   private static final Duration REMINDER = Duration.ofSeconds(30);
 
   @Option(
@@ -31,7 +38,7 @@ public final class PurgeCommand extends BaseCommand {
       required = true,
       paramLabel = "DIR",
       description = "The agent's host directory.")
-  Path directory = Path.of("");
+  Path hostDirectory = Path.of("");
 
   @Option(
       names = "--database",
@@ -48,6 +55,13 @@ public final class PurgeCommand extends BaseCommand {
       description = "The team that answers for it in receipts.")
   String owner = "";
 
+  @Option(
+      names = "--store",
+      paramLabel = "NAME",
+      description =
+          "State this declared store's erasure, with its owner's token from --dir or --profile.")
+  @Nullable String store;
+
   @Override
   protected Exit run() throws IOException, InterruptedException {
     if (!url.startsWith("jdbc:postgresql:")) {
@@ -56,12 +70,16 @@ public final class PurgeCommand extends BaseCommand {
     }
     var database = new PGSimpleDataSource();
     database.setUrl(url);
-    var options = GuardOptions.of(directory, "purge", "purger", owner);
+    var options = GuardOptions.of(hostDirectory, "purge", "purger", owner);
     try (Guard guard = Guard.open(options.withEnforcement(Enforcement.RECEIVER))) {
-      List<String> tables = startPurging(new GuardedDataSource(guard, database));
+      var source = new GuardedDataSource(guard, database);
+      List<String> tables = startPurging(source);
+      if (store != null) {
+        startStating(guard, source, store);
+      }
       ShutdownHook.stopAtExit(guard::close);
       while (!guard.awaitLease(REMINDER)) {
-        note("Still no lease from the agent in " + directory + ", so no revoke may be known.");
+        note("Still no lease from the agent in " + hostDirectory + ", so no revoke may be known.");
       }
       print(Map.of("tables", tables), () -> "Purging " + String.join(", ", tables));
       new CountDownLatch(1).await();
@@ -72,6 +90,30 @@ public final class PurgeCommand extends BaseCommand {
       // The purger ends once nothing else refers to its pool.
       Reference.reachabilityFence(database);
     }
+  }
+
+  /** A wrong name or token is refused at once, but an outage of the log must not stop the purge. */
+  private void startStating(Guard guard, GuardedDataSource source, String name)
+      throws IOException, SQLException {
+    try {
+      var _ = FencelineClient.await(client().stores().beginSweep(name));
+    } catch (FencelineException e) {
+      if (e.problem().status() < 408) {
+        throw e;
+      }
+      note("The erasure will be stated once the log answers: " + e.getMessage());
+    }
+    var database = new DatabaseErasure(guard, source);
+    var sweep =
+        new StatedSweep(
+            client(),
+            name,
+            guard::position,
+            through -> {
+              DatabaseErasure.Left left = database.erase(through);
+              return new Leftovers(left.kept(), left.exceptions());
+            });
+    var _ = Purger.start(guard, sweep::runIfDue);
   }
 
   private static List<String> startPurging(GuardedDataSource source) throws SQLException {

@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes a protected table's revoked rows, whatever its other columns are. It needs no lease. */
 public final class TablePurge {
@@ -103,6 +105,25 @@ public final class TablePurge {
               + " stay, as live rows or a rule need them");
     }
     return counts.deleted;
+  }
+
+  /** Gives each row's tickets, revoked or not, or null if they are damaged. */
+  void forEachRow(Consumer<@Nullable List<Ticket>> visitor) throws SQLException {
+    try (Borrowed borrowed = source.borrow()) {
+      String scan =
+          borrowed.ask(SCAN, Schema.describe(borrowed.session.driver, table).storedId(), table);
+      try (PreparedStatement query = borrowed.prepare(scan);
+          Permit.Scope own = Gate.exempt()) {
+        for (ResultSet rows = withRevokedRows(borrowed, Set.of(), query::executeQuery);
+            rows.next(); ) {
+          try {
+            visitor.accept(TicketsColumn.read(rows, 2));
+          } catch (SqlStates.Stated damaged) {
+            visitor.accept(null);
+          }
+        }
+      }
+    }
   }
 
   /** Shows the components that purge nothing themselves that something does. */

@@ -12,6 +12,7 @@ import io.fenceline.api.endpoint.ConsentRecordEndpoints;
 import io.fenceline.api.endpoint.Cosigning;
 import io.fenceline.api.endpoint.CredentialEndpoints;
 import io.fenceline.api.endpoint.DeclarationEndpoints;
+import io.fenceline.api.endpoint.ErasureEndpoints;
 import io.fenceline.api.endpoint.GrantEndpoints;
 import io.fenceline.api.endpoint.HistoryReader;
 import io.fenceline.api.endpoint.HoldEndpoints;
@@ -127,6 +128,7 @@ final class HttpApi implements AutoCloseable {
                 new AffectedEndpoint(receipts, cosigning, pool("lists", 2)).all(),
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
                 new DeclarationEndpoints(log, administration).all(),
+                new ErasureEndpoints(receipts, cosigning, pool("erasures", 1)).all(),
                 new AdminEndpoints(node, keys.signer(), log, receipts).all(),
                 new SetAsideEndpoints(log, receipts, records, administration).all(),
                 new RestoreEndpoints(receipts).all(),

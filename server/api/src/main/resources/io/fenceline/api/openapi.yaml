@@ -787,6 +787,131 @@ paths:
                   through: { type: integer, description: The last id that was examined. }
                   more: { type: boolean }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/stores/{name}:
+    put:
+      operationId: declareStore
+      summary: Declare a store that must erase what is revoked, or change its owner or limit
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/store"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [owner, erase_within_seconds]
+              properties:
+                owner: { description: The name of the token that speaks for it., type: string }
+                erase_within_seconds: { type: integer, minimum: 1 }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: retireStore
+      summary: Retire a store, so that no later revoke waits for its erasure
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/store"
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: beginSweep
+      x-confined: true
+      summary: What a store's owner may state after a sweep that begins now
+      security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      parameters:
+        - $ref: "#/components/parameters/store"
+      responses:
+        "200":
+          description: The token has the name of the store's owner.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [generation, complete_through, erase_within_seconds]
+                properties:
+                  generation: { description: It rises whenever the store is reset., type: integer }
+                  complete_through: { description: Every receipt up to this id is complete., type: integer, format: int64 }
+                  erase_within_seconds: { type: integer }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/erasures:
+    post:
+      operationId: stateErasure
+      x-confined: true
+      summary: State that a store holds nothing revoked through a position
+      description: |
+        The token must have the name of the store's owner. Every receipt up to `through` must have been
+        complete before the sweep began. It gets 409 if one is still pending, or if the store has left
+        that generation. A repeat is harmless.
+      security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [store, through]
+              properties:
+                store: { type: string }
+                through: { type: integer, format: int64, minimum: 0 }
+                generation: { type: integer, minimum: 0, default: 0 }
+                kept: { description: How many revoked copies may be left., type: integer, format: int64, minimum: 0, default: 0 }
+                exceptions: { description: What was not swept. It must name no patient., type: string, maxLength: 128 }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/erasures/reset:
+    post:
+      operationId: resetStore
+      x-confined: true
+      summary: Void the statements of a store that has been restored
+      description: The token must have the name of the store's owner, or the role `admin` for all apps.
+      security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [store]
+              properties:
+                store: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/erasures/report:
+    post:
+      operationId: reportErasure
+      summary: Which stores have erased a case, one revoke or all revokes so far
+      description: Each erasure is its owner's statement. With `prove`, the reply verifies offline.
+      security: [token: [audit]]
+      parameters:
+        - { name: prove, in: query, schema: { type: boolean, default: false } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                case: { type: string }
+                receipt: { $ref: "#/components/schemas/Id" }
+      responses:
+        "200":
+          description: Every declared store, but those that were retired before the revokes.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ErasureReport" } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/registry:
     get:
       operationId: registry
@@ -1453,6 +1578,11 @@ components:
       description: The idempotency key had been seen, so nothing more was revoked.
       schema: { type: boolean }
   parameters:
+    store:
+      name: name
+      in: path
+      required: true
+      schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" }
     wait:
       name: wait
       in: query
@@ -1543,6 +1673,36 @@ components:
   schemas:
     Id: { type: integer, format: int64, minimum: 1 }
     Ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
+    ErasureReport:
+      type: object
+      required: [format, cluster, through, at, stores]
+      properties:
+        format: { const: 1 }
+        cluster: { type: string }
+        case: { type: string }
+        through: { description: The last of the revokes that it is about., type: integer, format: int64 }
+        at: { type: string, format: date-time }
+        stores:
+          type: array
+          items:
+            type: object
+            required: [name, owner, erase_within_seconds, retired, state]
+            properties:
+              name: { type: string }
+              owner: { type: string }
+              erase_within_seconds: { type: integer }
+              retired: { type: boolean }
+              due: { description: For the oldest of the revokes that no statement covers., type: string, format: date-time }
+              state: { type: string, enum: [erased, exceptions, pending, overdue, retired] }
+              statement:
+                type: object
+                required: [through, kept, exceptions, at]
+                properties:
+                  through: { type: integer, format: int64 }
+                  kept: { type: integer, format: int64 }
+                  exceptions: { type: string }
+                  at: { type: string, format: date-time }
+        proof: { description: As docs/receipt-format.md lays it out., type: object }
     Change:
       type: object
       required: [kind]

@@ -265,6 +265,13 @@ class ApiTest extends OnThreeNodes {
     fresh.post("/v1/bundles", "{'case':'doc'}");
     fresh.post("/v1/watch", "{}");
     fresh.post("/v1/affected", "{'case':'doc'}");
+    fresh.send("PUT", "/v1/stores/doc", "{'owner':'admin','erase_within_seconds':60}");
+    fresh.get("/v1/stores/doc");
+    fresh.post("/v1/erasures", "{'store':'doc','through':1,'kept':2,'exceptions':'tapes'}");
+    fresh.post("/v1/erasures/report?prove=true", "{'case':'doc'}");
+    fresh.post("/v1/erasures/reset", "{'store':'doc'}");
+    fresh.post("/v1/erasures/report", "{}");
+    fresh.send("DELETE", "/v1/stores/doc", "");
     fresh.post("/v1/cases/summary", "{'case':'doc'}");
     List.of("/v1/status", "/v1/registry").forEach(fresh::get);
     fresh.send("PUT", "/v1/declarations", "{'declared':[]}");

@@ -149,6 +149,10 @@ class ConfinedTokenTest extends OnThreeNodes {
     all.put("GET /v1/summary", Probe.of(range + ownReceipt + " ", range + otherReceipt + " "));
     all.put("GET /v1/completion", Probe.of(range + otherReceipt + " "));
     all.put("POST /v1/watch", Probe.of(" {}", " {'app':'secret-app'}"));
+    http.send("PUT", "/v1/stores/own", "{'owner':'hospital','erase_within_seconds':60}");
+    all.put("GET /v1/stores/{name}", Probe.of("own "));
+    all.put("POST /v1/erasures", Probe.of(" {'store':'own','through':1}"));
+    all.put("POST /v1/erasures/reset", Probe.of(" {'store':'own'}"));
     all.put("GET /v1/consistency", Probe.of("?from=1&to=1 "));
     for (String path : List.of("registry", "checkpoint", "restores")) {
       all.put("GET /v1/" + path, Probe.of(" "));
@@ -237,6 +241,21 @@ class ConfinedTokenTest extends OnThreeNodes {
             "{'targets':[{'patient':'cat','app':'ward'}]}",
             "idempotency-key",
             ApiProtocol.KEY_OF_FILES + "1"));
+  }
+
+  @Test
+  void itsRoleAdminDoesNotReachAnotherOwnersStore() {
+    http.send("PUT", "/v1/stores/lake", "{'owner':'secret-team','erase_within_seconds':60}");
+
+    for (String store : List.of("lake", "none")) {
+      assertThat(
+              List.of(
+                  ward.get("/v1/stores/" + store),
+                  ward.post("/v1/erasures", "{'through':1,'store':'" + store + "'}"),
+                  ward.post("/v1/erasures/reset", "{'store':'" + store + "'}")))
+          .extracting(Http.Response::detail)
+          .containsOnly("no store of that name is declared with the owner 'hospital'");
+    }
   }
 
   @Test

@@ -11,14 +11,13 @@ import io.fenceline.receipt.Merkle;
 import io.fenceline.receipt.MultiProof;
 import io.fenceline.receipt.Signer;
 import java.util.List;
-import java.util.Optional;
 
 /** Ties evidence and its logged manifest to a checkpoint. */
 record Bundles(HistoryView view) {
   record LoggedManifest(long leaf, Manifest manifest) {}
 
   LoggedManifest manifest(long event) {
-    Unpacker stored = storedManifest(event);
+    Unpacker stored = view.justLogged(Key.Kind.MANIFEST, event);
     long leaf = stored.number();
     try {
       return new LoggedManifest(
@@ -51,17 +50,5 @@ record Bundles(HistoryView view) {
             null);
     return new Bundle(
         header, findings.summary(), evidence, Lists.transform(hashes, ReceiptBuilder::base64));
-  }
-
-  /** It was logged a moment ago, so it is in the newest era, or seldom the one before. */
-  private Unpacker storedManifest(long event) {
-    int newest = view.head.eras().size();
-    for (int era = newest; era >= Math.max(1, newest - 1); era--) {
-      Optional<Cursor.Entry> found = view.records.ceiling(Key.of(era, Key.Kind.MANIFEST, event));
-      if (found.isPresent() && found.get().number == event) {
-        return found.get().unpacker();
-      }
-    }
-    throw RecordLookup.lacks(Key.of(newest, Key.Kind.MANIFEST, event));
   }
 }

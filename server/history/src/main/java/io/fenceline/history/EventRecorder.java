@@ -129,6 +129,7 @@ final class EventRecorder {
       case REGISTRY_CHANGED -> registryChanged(next.getRegistryChanged(), sink);
       case ROLL_CALL -> called(StoredRollCall.of(tree.size(), next.getRollCall()), sink);
       case MANIFEST -> manifested(next, sink);
+      case ERASURES -> reported(next, sink);
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "event " + next.getNumber() + " is of an unknown kind");
@@ -282,6 +283,12 @@ final class EventRecorder {
     Packer record = new Packer().number(tree.size()).bytes(in.getManifest().toByteString());
     addLeaf(Leaves.manifest(Events.manifest(in.getManifest())), sink);
     sink.put(key(Key.Kind.MANIFEST, in.getNumber()), record.finish());
+  }
+
+  private void reported(Event in, Sink sink) {
+    Packer record = new Packer().number(tree.size()).bytes(in.getErasures().toByteString());
+    addLeaf(Leaves.erasures(ErasureReports.of(in.getErasures())), sink);
+    sink.put(key(Key.Kind.ERASURES, in.getNumber()), record.finish());
   }
 
   private void useExceptions(ExceptionSet next, Sink sink) {

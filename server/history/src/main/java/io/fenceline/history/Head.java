@@ -74,12 +74,20 @@ record Head(
       keys.add(KeyRanges.era(era));
     }
     Map.of(
-            Key.Kind.REVOKES, position,
-            Key.Kind.ROLL_CALL, calledThrough,
-            Key.Kind.MANIFEST, event,
-            Key.Kind.EXCEPTIONS, exceptionsLeaf,
-            Key.Kind.REGISTRY, registry.version(),
-            Key.Kind.ZONE, zone.first() - 1)
+            Key.Kind.REVOKES,
+            position,
+            Key.Kind.ROLL_CALL,
+            calledThrough,
+            Key.Kind.MANIFEST,
+            event,
+            Key.Kind.ERASURES,
+            event,
+            Key.Kind.EXCEPTIONS,
+            exceptionsLeaf,
+            Key.Kind.REGISTRY,
+            registry.version(),
+            Key.Kind.ZONE,
+            zone.first() - 1)
         .forEach((kind, through) -> keys.add(KeyRanges.run(Key.of(last, kind, 0), through)));
     for (Range<Long> sealed :
         open.complement().subRangeSet(Range.closedOpen(0L, position + 1)).asRanges()) {

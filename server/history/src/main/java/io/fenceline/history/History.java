@@ -10,6 +10,7 @@ import io.fenceline.protocol.pb.Progress;
 import io.fenceline.receipt.Bundle;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ConsistencyProof;
+import io.fenceline.receipt.ErasureReport;
 import io.fenceline.receipt.Evidence;
 import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Receipt;
@@ -417,6 +418,11 @@ public final class History implements AutoCloseable {
    */
   public boolean agreesWith(Tally tally, long event) {
     return read(view -> new Tallies(view).agrees(tally, event, BUNDLE_HEAP_BYTES));
+  }
+
+  /** The report of erasure that was just logged as this event, which must be held. */
+  public ErasureReport erasures(long event, Signer signer) {
+    return read(view -> ErasureReports.proven(view, event, signer));
   }
 
   /** The newest registry version. It is in memory. */

@@ -103,6 +103,20 @@ final class HistoryView implements AutoCloseable {
         && records.remaining(key).filter(entry -> entry.number == key.number()).isEmpty();
   }
 
+  /**
+   * The record of an event of a moment ago, which is in the newest era, or seldom the one before.
+   */
+  Unpacker justLogged(Key.Kind kind, long event) {
+    int newest = head.eras().size();
+    for (int era = newest; era >= Math.max(1, newest - 1); era--) {
+      Optional<Cursor.Entry> found = records.ceiling(Key.of(era, kind, event));
+      if (found.isPresent() && found.get().number == event) {
+        return found.get().unpacker();
+      }
+    }
+    throw RecordLookup.lacks(Key.of(newest, kind, event));
+  }
+
   /** How many steps so far have cost milliseconds. */
   int slowSteps() {
     return versionsRead + records.segmentsOpened();

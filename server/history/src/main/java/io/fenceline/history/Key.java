@@ -28,6 +28,8 @@ record Key(int era, Kind kind, int group, long number) {
     ROLL_CALL('C'),
     /** A bundle's manifest and the index of its leaf, under its event's number. */
     MANIFEST('M'),
+    /** A report of erasure and the index of its leaf, under its event's number. */
+    ERASURES('E'),
     /** A link of an {@link ExceptionSet} chain, under the leaf of the first seal to use it. */
     EXCEPTIONS('X'),
     /** A link of a {@link RegistryVersion} chain, under its version. */

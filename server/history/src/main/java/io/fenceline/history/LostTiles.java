@@ -121,6 +121,13 @@ final class LostTiles {
           Unpacker in = entry.unpacker();
           offer(in.number(), () -> manifestLeaf(in.bytes()));
         });
+    forEach(
+        era,
+        Key.Kind.ERASURES,
+        entry -> {
+          Unpacker in = entry.unpacker();
+          offer(in.number(), () -> Leaves.erasures(ErasureReports.unpack(in)));
+        });
   }
 
   private static byte[] manifestLeaf(ByteString stored) {

@@ -101,7 +101,8 @@ final class RecordLookup implements AutoCloseable {
       case SEAL -> StoredSeal.firstOf(entry.number, entry.value);
       case ROLL_CALL -> StoredRollCall.unpack(entry.number, entry.unpacker()).statement().first();
       case ZONE -> PositionSpan.unpack(entry.unpacker()).first();
-      case HEADER, MANIFEST, EXCEPTIONS, REGISTRY, TILE, INDEX, CASES, TERMS -> entry.number;
+      case HEADER, MANIFEST, ERASURES, EXCEPTIONS, REGISTRY, TILE, INDEX, CASES, TERMS ->
+          entry.number;
     };
   }
 

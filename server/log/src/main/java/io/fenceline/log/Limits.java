@@ -3,6 +3,7 @@ package io.fenceline.log;
 import io.fenceline.base.Texts;
 import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.log.ledger.Stores;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.ConsentRow;
 import io.fenceline.protocol.pb.ConsentRows;
@@ -110,6 +111,8 @@ public final class Limits {
       case DECLARE -> check(request.getDeclare());
       case MANIFEST -> checkCase(request.getManifest().getCaseReference());
       case HOLD -> check(request.getHold());
+      case STORE -> Stores.check(request.getStore());
+      case ERASURES -> checkCase(request.getErasures().getCaseReference());
       case LIFT -> check(request.getLift());
       case LIST_HOLDS -> {
         checkCount(request.getListHolds().getLimit());

@@ -52,6 +52,10 @@ public record Confinement(Service service, History history, Executor workers) {
           "POST /v1/searches",
           "POST /v1/watch",
           "POST /v1/affected",
+          // These are for a store's owner alone.
+          "GET /v1/stores/{name}",
+          "POST /v1/erasures",
+          "POST /v1/erasures/reset",
           "GET /v1/receipts/{id}",
           "GET /v1/roll-calls/{id}",
           "GET /v1/standings/{id}",
@@ -114,6 +118,8 @@ public record Confinement(Service service, History history, Executor workers) {
       case LIST -> Stream.of(request.getList()).filter(target -> !target.getApp().isEmpty());
       // Only a renewal sets anything, and the others' answers are narrowed.
       case SETTING, SYNC, LIFT, LIST_HOLDS -> Stream.empty();
+      // A store belongs to a token's name, and to no app.
+      case STORE, ERASURES -> Stream.empty();
       default -> throw token.apps().refuse("and this request concerns all apps");
     };
   }

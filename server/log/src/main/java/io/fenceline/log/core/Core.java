@@ -235,7 +235,9 @@ public final class Core {
           Calls.rejected(
               Rejection.Kind.KIND_HOLDS_OFF,
               "nothing was done, since the leader's release knows neither holds nor bars"));
-    } else if (!versions.readsCallsAlike(knownLeader) || keyIsMisread) {
+    } else if (!versions.readsCallsAlike(knownLeader)
+        || keyIsMisread
+        || (versions.isBefore(knownLeader, 8) && Requests.concernsStores(call.getRequest()))) {
       reply.accept(
           Calls.unavailable(
               "this node is newer than its leader, " + knownLeader + ", so ask that"));

@@ -10,6 +10,7 @@ import io.fenceline.base.CellValues;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.CallRow;
+import io.fenceline.protocol.pb.ErasureQuery;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.Gap;
@@ -25,6 +26,7 @@ import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.StoreReport;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.receipt.Receipt;
@@ -114,6 +116,7 @@ public final class Ledger {
   private final Settings settings;
   private final LoggedTime time;
   private final ConsentRecords consents;
+  private final Stores stores;
 
   /** What the store holds, or null while its rows are of an older version. */
   private volatile ReadAhead.@Nullable AsOf stored;
@@ -143,6 +146,7 @@ public final class Ledger {
     settings = new Settings(rows);
     time = new LoggedTime(head, settings);
     consents = new ConsentRecords(rows, head);
+    stores = new Stores(rows);
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows, stamps);
     costs = new RequestCosts(rows);
@@ -323,6 +327,8 @@ public final class Ledger {
       answer.addAllClosed(holds.closedOf(request.getListHolds()));
     } else if (request.hasReadConsents()) {
       answer.addAllConsents(consents.read(request.getReadConsents()));
+    } else if (request.hasErasures()) {
+      answer.setErasures(erasures(request.getErasures(), request.getErasures().getNowMicros()));
     } else if (request.hasListRecovered()) {
       answer.setRecovered(confirmations.list(request.getListRecovered()));
     } else if (request.hasConfirm()) {
@@ -526,6 +532,7 @@ public final class Ledger {
     boolean recovered = recoveries.isPrepared();
     if (head.getRestoring()) {
       gaps.noteRestore(founded);
+      stores.voidAll();
       long skipped = positionsToSkip(founded.getCluster());
       recent.skip(skipped);
       head.setSkippedPositions(head.getSkippedPositions() + skipped);
@@ -616,6 +623,12 @@ public final class Ledger {
             revokeRequests.apply(request.getGroup(), ahead, ordered.getOrdered(), answer, answered);
         case SETTING -> settings.set(request.getSetting(), entryVersion());
         case WRITE_CONSENTS -> answer.addAllConsents(consents.write(request.getWriteConsents()));
+        case STORE -> stores.apply(request.getStore(), ordered.getOrdered(), firstOpen() - 1);
+        case ERASURES ->
+            emit(
+                Event.newBuilder()
+                    .setErasures(
+                        erasures(request.getErasures(), ordered.getOrdered().getEarliestMicros())));
         case DECLARE -> registry.declare(request.getDeclare());
         case MANIFEST -> {
           // No node of an earlier release outlives an entry of version 4, and no leader can go
@@ -648,6 +661,13 @@ public final class Ledger {
     } catch (Rejected e) {
       answer.setRejection(e.rejection());
     }
+  }
+
+  private StoreReport.Builder erasures(ErasureQuery query, long nowMicros) {
+    return stores
+        .report(query, nowMicros)
+        .setCluster(cluster())
+        .setCompleteThrough(firstOpen() - 1);
   }
 
   private void revoked(Revoked.Builder revoked) {

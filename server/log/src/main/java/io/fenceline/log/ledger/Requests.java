@@ -49,6 +49,11 @@ public final class Requests {
         || request.getRevoke().hasBar();
   }
 
+  /** Whether a node of a release before 0.6.0 would take it for an empty request. */
+  public static boolean concernsStores(Request request) {
+    return request.hasStore() || request.hasErasures();
+  }
+
   /** Whether it holds a revoke that may end only some grants. */
   public static boolean isConditional(Request request) {
     return !request.getRevoke().getOnlyTicket().isEmpty()
@@ -65,6 +70,7 @@ public final class Requests {
         || request.hasReadConsents()
         || request.hasListRecovered()
         || request.getConfirm().getPreview()
+        || (request.hasErasures() && !request.getErasures().getProve())
         || request.hasSync();
   }
 
@@ -90,6 +96,8 @@ public final class Requests {
           OPEN_RECOVERY,
           FORGET_GAP,
           LIST_RECOVERED,
+          STORE,
+          ERASURES,
           KIND_NOT_SET ->
           List.of();
     };

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Rows {
   static final byte CONFIRMED_END = 'C';
   static final byte DOUBTED_END = 'D';
+  static final byte STORE = 'E';
   static final byte MOVED_END = 'M';
   static final byte OWED = 'R';
   static final byte APP = 'a';

@@ -1,0 +1,277 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Leftovers;
+import io.fenceline.client.StatedSweep;
+import io.fenceline.client.Stores;
+import io.fenceline.client.Targets;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.receipt.ErasureReport;
+import io.fenceline.receipt.ErasureReport.State;
+import io.fenceline.receipt.ErasureReport.Store;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.VerificationException;
+import io.fenceline.receipt.Verifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Records of erasure, from a store's declaration to a proof. The token "team" owns "lake". */
+class ErasureIT extends OnOwnNodes {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  private FencelineClient team;
+  private Stores owner;
+
+  @BeforeEach
+  void declare() throws IOException {
+    await(client.stores().declare("lake", "team", DAY));
+    signIn();
+  }
+
+  @Test
+  void aCaseShowsEachStoreAndItsProofAllowsNoChange() throws Exception {
+    for (String store : List.of("index", "old", "gone", "tapes")) {
+      await(client.stores().declare(store, "team", DAY));
+    }
+    await(client.stores().declare("vendor", "vendor", Duration.ofSeconds(1)));
+    await(client.stores().retire("gone"));
+    Awaitility.await().pollDelay(Duration.ofSeconds(1)).until(() -> true);
+    long first = revoke("ann", "B-1").id();
+    long last = revoke("bob", "B-1").id();
+    revoke("cat", "other");
+    client.hold(Targets.patient("dan"), "B-1", "suspected").join();
+    await(owner.state("lake", 0, last, Leftovers.NONE));
+    await(owner.state("index", 0, first, Leftovers.NONE));
+    await(owner.state("tapes", 0, last, new Leftovers(2, "last week's")));
+    await(client.stores().retire("old"));
+    Awaitility.await().atMost(Cluster.START).until(() -> report("B-1").count(State.OVERDUE) > 0);
+
+    byte[] file = await(client.stores().reportFile("B-1", null, true));
+
+    ErasureReport proven = verifier().verifyErasures(file);
+    assertThat(proven.through()).isEqualTo(last);
+    assertThat(proven.stores())
+        .extracting(Store::name, Store::state)
+        .containsExactly(
+            tuple("index", State.PENDING),
+            tuple("lake", State.ERASED),
+            tuple("old", State.RETIRED),
+            tuple("tapes", State.EXCEPTIONS),
+            tuple("vendor", State.OVERDUE));
+    assertThat(proven.describe())
+        .contains("1 of 5 stores", "team stated", "EXCEPT 2 copies", "owner's statement");
+    String json = new String(file, UTF_8);
+    Map.of(
+            "\"state\":\"overdue\"", "\"state\":\"erased\"",
+            "\"kept\":2", "\"kept\":1",
+            "last week's", "none",
+            "\"case\":\"B-1\"", "\"case\":\"B-2\"",
+            "\"owner\":\"vendor\"", "\"owner\":\"team\"",
+            "\"format\":1", "\"format\":1,\"note\":1")
+        .forEach((was, edit) -> assertRefused(json, json.replace(was, edit)));
+    assertRefused(json, json.replaceFirst(",\\{\"name\":\"vendor\"[^}]*}", ""));
+    assertThatThrownBy(
+            () -> verifier().verifyErasures(await(client.stores().reportFile("B-1", null, false))))
+        .hasMessageContaining("no proof");
+    assertThatThrownBy(() -> report("b-1")).hasMessageContaining("spelled exactly");
+  }
+
+  @Test
+  void aStoresTimeRunsFromTheOldestRevokeThatItHasNotStated() {
+    List<Receipt> revokes =
+        List.of(revoke("ann", "B-1"), revoke("bob", "B-1"), revoke("cat", "B-1"));
+
+    for (Receipt next : revokes) {
+      assertThat(lake("B-1").due()).isEqualTo(next.accepted().latest().plus(DAY));
+      await(owner.state("lake", 0, next.id(), Leftovers.NONE));
+    }
+
+    assertThat(lake("B-1").due()).isNull();
+    assertThat(lake(null).state()).isEqualTo(State.ERASED);
+  }
+
+  @Test
+  void laterStatementsLeaveAnEarlyOneToDateTheErasure() {
+    await(owner.state("lake", 0, revoke("ann", "B-1").id(), Leftovers.NONE));
+    Instant stated = lake("B-1").statement().at();
+
+    for (int i = 0; i < 50; i++) {
+      await(owner.state("lake", 0, revoke("p" + i, "later").id(), Leftovers.NONE));
+    }
+    assertThat(lake("later").state()).isEqualTo(State.ERASED);
+    await(owner.state("lake", 0, revoke("bob", "later").id(), new Leftovers(1, "")));
+    await(owner.state("lake", 0, 1, Leftovers.NONE));
+
+    assertThat(lake("B-1").statement().at()).isEqualTo(stated);
+    assertThat(lake("later").state()).isEqualTo(State.EXCEPTIONS);
+  }
+
+  @Test
+  void aSweepStatesNothingThatIsPendingOrThatItsTableLacked() throws Exception {
+    long done = revoke("ann", "B-1").id();
+    cluster.startAgent("host");
+    Guard guard = cluster.openGuards("host", "worker", "team", List.of("worker")).getFirst();
+    Ticket ticket = Ticket.parse(await(client.grant(Grant.of("bob", "app", "labs"))));
+    AtomicLong table = new AtomicLong(done - 1);
+    List<Long> swept = new ArrayList<>();
+    StatedSweep sweep =
+        new StatedSweep(
+            team,
+            "lake",
+            table::get,
+            through -> {
+              swept.add(through);
+              table.set(Long.MAX_VALUE);
+              return Leftovers.NONE;
+            });
+
+    sweep.run();
+    assertThat(lake("B-1").state()).isEqualTo(State.PENDING);
+    long open;
+    try (Permit _ = Cluster.beginStubbornEffect(guard, ticket)) {
+      open = await(client.revoke(Targets.patient("bob")).accepted()).first();
+      sweep.run();
+      assertThatThrownBy(() -> await(owner.state("lake", 0, open, Leftovers.NONE)))
+          .hasMessageContaining("complete only through " + done);
+    }
+    await(client.completeReceipt(open));
+    sweep.run();
+
+    assertThat(swept).containsExactly(done - 1, done, open);
+    assertThat(lake(null).state()).isEqualTo(State.ERASED);
+  }
+
+  @Test
+  void aRestoredStoreMustStateItAgainAndNoEarlierSweepCounts() {
+    long id = revoke("ann", "B-1").id();
+    await(owner.state("lake", 0, id, Leftovers.NONE));
+
+    await(owner.reset("lake"));
+
+    assertThatThrownBy(() -> await(owner.state("lake", 0, id, Leftovers.NONE)))
+        .hasMessageContaining("generation 1");
+    assertThat(lake("B-1").state()).isEqualTo(State.PENDING);
+    await(owner.state("lake", await(owner.beginSweep("lake")).generation(), id, Leftovers.NONE));
+    assertThat(lake("B-1").state()).isEqualTo(State.ERASED);
+    await(client.stores().declare("lake", "team", DAY.multipliedBy(2)));
+    assertThat(lake("B-1").state()).isEqualTo(State.ERASED);
+    await(client.stores().declare("lake", "others", DAY));
+    assertThat(lake("B-1").statement()).as("a new owner has said nothing").isNull();
+  }
+
+  @Test
+  void onlyItsOwnerSpeaksForAStoreAndBadInputIsNamed() {
+    assertThatThrownBy(() -> await(client.stores().state("lake", 0, 0, Leftovers.NONE)))
+        .hasMessageContaining("owner 'admin'");
+    assertThatThrownBy(() -> await(client.stores().declare("a b", "team", DAY)))
+        .hasMessageContaining("a store's name");
+    assertThatThrownBy(() -> await(client.stores().declare("a", "team", Duration.ZERO)))
+        .hasMessageContaining("erase_within_seconds");
+    assertThatThrownBy(() -> await(client.stores().retire("none")))
+        .hasMessageContaining("no store");
+    assertThatThrownBy(() -> await(owner.state("lake", 0, 0, new Leftovers(0, "x".repeat(129)))))
+        .hasMessageContaining("128 bytes");
+    assertThatThrownBy(() -> await(client.stores().reportFile(null, 9L, false)))
+        .hasMessageContaining("no receipt 9");
+  }
+
+  @Test
+  void statementsOutliveEachLeaderAndASnapshot() throws Exception {
+    for (int round = 0; round < 2; round++) {
+      long id = revoke("p" + round, "B-" + round).id();
+      await(owner.state("lake", 0, id, Leftovers.NONE));
+      await(client.stores().reportFile("B-" + round, null, true));
+      compactAll();
+      String leader = leader();
+      cluster.log.stop(leader);
+      assertThat(lake("B-" + round).state()).isEqualTo(State.ERASED);
+      start(leader);
+      awaitReady(NODES);
+    }
+    cluster.log.stopAll();
+    startAll();
+
+    assertThat(
+            verifier()
+                .verifyErasures(await(client.stores().reportFile(null, null, true)))
+                .count(State.ERASED))
+        .isOne();
+  }
+
+  @Test
+  void aRecoveryMayHaveLostAResetSoEveryStoreMustStateItAgain() throws Exception {
+    long id = revoke("ann", "B-1").id();
+    await(owner.state("lake", 0, id, Leftovers.NONE));
+    byte[] before = await(client.stores().reportFile("B-1", null, true));
+    Path backup = backUp(leader());
+    await(owner.reset("lake"));
+
+    recover(backup);
+    startAll();
+    signIn();
+
+    assertThat(lake("B-1").statement()).isNull();
+    for (int lost : List.of(0, 1)) {
+      assertThatThrownBy(() -> await(owner.state("lake", lost, id, Leftovers.NONE)))
+          .hasMessageContaining("generation");
+    }
+    new StatedSweep(team, "lake", () -> Long.MAX_VALUE, _ -> Leftovers.NONE).run();
+    assertThat(
+            verifier()
+                .verifyErasures(await(client.stores().reportFile("B-1", null, true)))
+                .count(State.ERASED))
+        .isOne();
+    assertThat(verifier().verifyErasures(before).count(State.ERASED)).isOne();
+  }
+
+  private void signIn() throws IOException {
+    team = cluster.client(cluster.profile("team", Role.MONITOR));
+    owner = team.stores();
+  }
+
+  private void startAll() throws IOException {
+    cluster.log.startAll();
+    awaitReady(NODES);
+  }
+
+  private Receipt revoke(String patient, String caseReference) {
+    return client.revoke(Targets.patient(patient), "key-" + patient, caseReference).await();
+  }
+
+  private ErasureReport report(String caseReference) {
+    return await(client.stores().report(caseReference));
+  }
+
+  private Store lake(String caseReference) {
+    return report(caseReference).stores().getFirst();
+  }
+
+  private Verifier verifier() throws IOException {
+    return Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
+  }
+
+  private void assertRefused(String original, String edited) {
+    assertThat(edited).isNotEqualTo(original);
+    assertThatThrownBy(() -> verifier().verifyErasures(edited.getBytes(UTF_8)))
+        .isInstanceOf(VerificationException.class);
+  }
+}

@@ -1,0 +1,225 @@
+package io.fenceline.log.ledger;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.ErasureQuery;
+import io.fenceline.protocol.pb.ErasureStatement;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.RevokeMark;
+import io.fenceline.protocol.pb.StoreReport;
+import io.fenceline.protocol.pb.StoreRequest;
+import io.fenceline.protocol.pb.StoreRow;
+import io.fenceline.protocol.pb.StoreStanding;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * The declared stores, and what their owners have stated. Nothing here takes a position or is fed
+ * to a host, so no receipt depends on it. verification/models/erasure.pml checks the rules.
+ */
+public final class Stores {
+  private static final int MAX_STORES = 1_000;
+  private static final int MAX_CLEAN_STATEMENTS = 32;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  /** Past the resets that the lost history may have had. */
+  private static final int GENERATIONS_SKIPPED_BY_RESTORE = 1_000;
+
+  private final Rows rows;
+  private final SortedMap<String, StoreRow> stores = new TreeMap<>();
+
+  Stores(Rows rows) {
+    this.rows = rows;
+    rows.scan(Rows.STORE, StoreRow.parser(), row -> stores.put(row.getName(), row));
+  }
+
+  /** Checks a request's form, or throws {@link IllegalArgumentException}. */
+  public static void check(StoreRequest request) {
+    checkName("a store's name", request.getName());
+    if (request.getAction() == StoreRequest.Action.ACTION_DECLARE) {
+      checkName("the owner is a token's name, which", request.getOwner());
+      checkArgument(request.getEraseWithinSeconds() > 0, "a store needs a time limit");
+    }
+    if (!request.getStatement().getExceptions().isEmpty()) {
+      Texts.check("the text of the exceptions", request.getStatement().getExceptions());
+    }
+  }
+
+  private static void checkName(String what, String name) {
+    checkArgument(
+        NAME.matcher(name).matches(),
+        "%s is 1 to 64 letters, digits, dots, dashes and underscores",
+        what);
+  }
+
+  void apply(StoreRequest request, Moment ordered, long completeThrough) throws Rejected {
+    long nowMicros = ordered.getLatestMicros();
+    put(
+        switch (request.getAction()) {
+          case ACTION_DECLARE -> declared(request, nowMicros);
+          case ACTION_RETIRE -> owned(request).setRetiredMicros(nowMicros);
+          case ACTION_RESET -> voided(owned(request), 1);
+          case ACTION_STATE -> stated(owned(request), request, nowMicros, completeThrough);
+          case UNRECOGNIZED -> throw new IllegalStateException("a store's action is unknown");
+        });
+  }
+
+  /** The history that a restore or a recovery dropped may have had a reset of any store. */
+  void voidAll() {
+    List.copyOf(stores.values())
+        .forEach(row -> put(voided(row.toBuilder(), GENERATIONS_SKIPPED_BY_RESTORE)));
+  }
+
+  StoreReport.Builder report(ErasureQuery query, long nowMicros) {
+    NavigableMap<Long, Long> marks = new TreeMap<>();
+    for (RevokeMark mark : query.getMarksList()) {
+      marks.put(mark.getId(), mark.getAcceptedMicros());
+    }
+    StoreReport.Builder report =
+        StoreReport.newBuilder()
+            .setCaseReference(query.getCaseReference())
+            .setThrough(marks.isEmpty() ? 0 : marks.lastKey())
+            .setAtMicros(nowMicros);
+    String only = query.getStore();
+    for (StoreRow row : (only.isEmpty() ? stores : stores.subMap(only, only + '\0')).values()) {
+      // Retiring a store must not hide that it never erased what it held.
+      boolean retiredBefore =
+          row.getRetiredMicros() != 0
+              && (marks.isEmpty() || row.getRetiredMicros() < marks.firstEntry().getValue());
+      if (!retiredBefore) {
+        report.addStores(standing(row, marks, report.getThrough()));
+      }
+    }
+    return report;
+  }
+
+  private static StoreStanding.Builder standing(
+      StoreRow row, NavigableMap<Long, Long> marks, long through) {
+    StoreStanding.Builder standing =
+        StoreStanding.newBuilder()
+            .setName(row.getName())
+            .setOwner(row.getOwner())
+            .setEraseWithinSeconds(row.getEraseWithinSeconds())
+            .setGeneration(row.getGeneration())
+            .setRetired(row.getRetiredMicros() != 0);
+    if (row.hasLatest()) {
+      standing.setStatement(
+          row.getCleanList().stream()
+              .filter(each -> each.getThrough() >= through)
+              .findFirst()
+              .orElse(row.getLatest()));
+    }
+    Map.Entry<Long, Long> oldest = marks.higherEntry(row.getLatest().getThrough());
+    if (oldest != null) {
+      standing.setDueMicros(
+          Math.max(oldest.getValue(), row.getDeclaredMicros())
+              + SECONDS.toMicros(row.getEraseWithinSeconds()));
+    }
+    return standing;
+  }
+
+  private StoreRow.Builder declared(StoreRequest request, long nowMicros) throws Rejected {
+    StoreRow earlier = stores.get(request.getName());
+    if (earlier == null && stores.size() >= MAX_STORES) {
+      throw new Rejected(
+          Rejection.Kind.KIND_INVALID,
+          MAX_STORES + " stores have been declared, which is the limit; use a retired one's name");
+    }
+    StoreRow.Builder row =
+        earlier == null
+            ? StoreRow.newBuilder().setName(request.getName()).setDeclaredMicros(nowMicros)
+            : earlier.toBuilder();
+    // A statement is its owner's word, of a store that has been in use ever since.
+    if (earlier != null
+        && (earlier.getRetiredMicros() != 0 || !earlier.getOwner().equals(request.getOwner()))) {
+      voided(row, 1);
+    }
+    return row.setOwner(request.getOwner())
+        .setEraseWithinSeconds(request.getEraseWithinSeconds())
+        .clearRetiredMicros();
+  }
+
+  private StoreRow.Builder owned(StoreRequest request) throws Rejected {
+    StoreRow row = stores.get(request.getName());
+    boolean exists = row != null && row.getRetiredMicros() == 0;
+    if (row != null
+        && exists
+        && (request.getOwner().isEmpty() || request.getOwner().equals(row.getOwner()))) {
+      return row.toBuilder();
+    }
+    throw request.getOwner().isEmpty()
+        ? new Rejected(Rejection.Kind.KIND_INVALID, "no store of that name is declared")
+        : new Rejected(Rejection.Kind.KIND_OUTRANKED, notOwned(request.getOwner()));
+  }
+
+  /** It does not say whether another owner has the store. */
+  public static String notOwned(String owner) {
+    return "no store of that name is declared with the owner '" + owner + "'";
+  }
+
+  private static StoreRow.Builder voided(StoreRow.Builder row, int generations) {
+    return row.clearLatest().clearClean().setGeneration(row.getGeneration() + generations);
+  }
+
+  private static StoreRow.Builder stated(
+      StoreRow.Builder row, StoreRequest request, long nowMicros, long completeThrough)
+      throws Rejected {
+    ErasureStatement statement = request.getStatement().toBuilder().setAtMicros(nowMicros).build();
+    if (request.getGeneration() != row.getGeneration()) {
+      throw new Rejected(
+          Rejection.Kind.KIND_ENDS_ANOTHER,
+          "nothing was recorded, since the store is in generation %s; name that only for a sweep that began after it was restored"
+              .formatted(Integer.toString(row.getGeneration())));
+    }
+    if (statement.getThrough() > completeThrough) {
+      throw new Rejected(
+          Rejection.Kind.KIND_ENDS_ANOTHER,
+          "nothing was recorded, since receipts are complete only through "
+              + completeThrough
+              + "; begin the sweep once they are complete");
+    }
+    if (statement.getThrough() >= row.getLatest().getThrough()) {
+      row.setLatest(statement);
+    }
+    int kept = row.getCleanCount();
+    if (statement.getKept() == 0
+        && statement.getExceptions().isEmpty()
+        && (kept == 0 || statement.getThrough() > row.getClean(kept - 1).getThrough())) {
+      row.addClean(statement);
+      thin(row, nowMicros);
+    }
+    return row;
+  }
+
+  /** Drops the one that leaves the smallest gap for its age. A later one then dates its revokes. */
+  private static void thin(StoreRow.Builder row, long nowMicros) {
+    if (row.getCleanCount() <= MAX_CLEAN_STATEMENTS) {
+      return;
+    }
+    int best = 1;
+    double smallest = Double.MAX_VALUE;
+    for (int i = 1; i < row.getCleanCount() - 1; i++) {
+      long before = row.getClean(i - 1).getAtMicros();
+      double gap =
+          (double) (row.getClean(i + 1).getAtMicros() - before) / Math.max(1, nowMicros - before);
+      if (gap < smallest) {
+        smallest = gap;
+        best = i;
+      }
+    }
+    row.removeClean(best);
+  }
+
+  private void put(StoreRow.Builder changed) {
+    StoreRow row = changed.build();
+    stores.put(row.getName(), row);
+    rows.put(Rows.key(Rows.STORE, row.getName()), row);
+  }
+}

@@ -46,6 +46,20 @@ host made more work. It now looks once and renews the wait. The copy of the sock
 
 With all of that, the small copy killed none of 125. The compilers were done after 9 s, and the components used 1.1 cores in the measured run where they had used 2.1, for a quarter more jobs.
 
+A second run, on a later commit, also killed none.
+
+## At full size
+Three runs of the suite's `crowd` on a quiet machine of 32 cores, at febf16e2. They were not in turn with the old code, whose figures are in [one-suite](one-suite.md): 272 to 490 killed, and a p99 of 153 to 1,705 ms.
+
+| p50 | p99 | killed | the components' cores | the log's | the agents' | seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18.5 | 182 | 0 | 10.2 | 5.9 | 2.7 | 245, with 2.6 cores stolen |
+| 14.3 | 93 | 0 | 11.6 | 6.1 | 3.0 | 206 |
+| 11.6 | 70 | 0 | 11.1 | 6.2 | 3.1 | 199 |
+
+No work was lost, and no receipt took a second. **The p99's target of 50 ms is missed,** and I did not trace why. Release 0.5.0 had 77 to 80 ms and 0.4.0 had 50 to 56, with 8.2 to 9.1 cores for its components. So my
+guess is the two to three cores that the wait for a reader still takes, on a machine that has few to spare. One run with that wait taken out would test it.
+
 ## What I did not build
 - **Priority lent by the agent.** The shipped agent has no capabilities and another user, and in a container it cannot see the component's threads, so it could not raise them. Where it could, a raised
   thread would still wait at a safepoint or a lock for a worker that was not raised. And the guards' threads were running: on average each ran 3 to 5 times a second throughout.

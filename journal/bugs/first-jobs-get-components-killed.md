@@ -13,4 +13,4 @@ Each process loaded and compiled the guard's code during its first hundred jobs,
 A guard [rehearses](../first-effects.md) before it registers.
 
 ## Test
-`FirstEffectIT` checks that a first effect and a first abort load no class of the guard's. The suite's `crowd` fails if any component is killed.
+`FirstEffectIT` checks that a first effect and a first abort load no class of the guard's, and two of its lambdas at most. The suite's `crowd` fails if any component is killed.

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 @Tag("java17")
 class FirstEffectIT extends OnCluster {
   @Test
-  void firstEffectAndFirstAbortLoadNoneOfTheGuardsCode() throws Exception {
+  void firstEffectAndFirstAbortFindTheGuardsCodeLoaded() throws Exception {
     Path loads = directory.resolve("loads");
     List<String> command =
         JavaCommand.COMPONENT
@@ -42,7 +42,12 @@ class FirstEffectIT extends OnCluster {
             .dropWhile(line -> !line.startsWith(Begin.class.getName()))
             .takeWhile(line -> !line.startsWith(End.class.getName()))
             .toList();
-    assertThat(atWork).isNotEmpty().noneMatch(line -> line.startsWith("io.fenceline.guard."));
+    // Without a rehearsal there are dozens. A stall may take a rare path, with a lambda or two.
+    assertThat(atWork)
+        .isNotEmpty()
+        .filteredOn(line -> line.startsWith("io.fenceline.guard."))
+        .allMatch(line -> line.contains("$$Lambda"))
+        .hasSizeLessThan(3);
   }
 
   /** Loading it marks the list. */

@@ -96,6 +96,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [commit-roofline](commit-roofline.md): The targets that the commit still misses, a pause that spoiled its tail, and what would close the gap.
 - [one-sync](one-sync.md): How an append came to take one sync and still survive rot, and which hand-offs left the commit.
 - [cached-blocks](cached-blocks.md): Where a single revoke's CPU goes, and how the peak rate was won back.
+- [parents-stay-put](parents-stay-put.md): Why a healthy fleet kept starting over, and why one verdict on a slow follower remains.
+- [rounds-by-answers](rounds-by-answers.md): One window paces nodes, feeders and rounds, and what is known of revokes that never completed.
 - [answers-clock-the-feed](answers-clock-the-feed.md): Measured rounds replace fixed prices, a slow follower loses its hosts, and where the gathering's time still goes.
 
 ## Large fleets

@@ -18,6 +18,7 @@ import io.fenceline.protocol.pb.Unsubscribe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ class RoundsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, false", "1000, false", "100, true", "500, true"})
+  @CsvSource({"100, false", "500, false", "100, true", "500, true"})
   void inAStormEveryHostGetsAllOfItOnceACycle(int hosts, boolean backup) {
     holdReceiptsOpen();
     List<OneNode.Agent> fleet = subscribe(hosts, backup);
@@ -120,6 +121,29 @@ class RoundsTest {
     assertThat(longestGap(fleet.getLast())).isLessThanOrEqualTo(SILENT_ROUND_MILLIS);
     assertThat(revokeFeeds(fleet.getLast())).hasSizeGreaterThan(STORM_MILLIS * 9 / 10);
     assertFedEvery(SILENT_ROUND_MILLIS, fleet.subList(0, 80));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 35", "2500, 140", "4000, 140"})
+  void aNodeWithVeryManyHostsKeepsItsRoundsApart(int hosts, int millis) {
+    FakeFeeder[] feeders = new FakeFeeder[hosts / 500];
+    Arrays.setAll(feeders, i -> new FakeFeeder(node, "f" + i));
+    var subscribe = FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance());
+    List<OneNode.Agent> fleet = new ArrayList<>();
+    for (int i = 0; i < hosts; i++) {
+      fleet.add(feeders[i / 500].open(i));
+      feeders[i / 500].say(i, subscribe);
+    }
+    node.pass(300);
+    long first = revoke();
+    var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(first));
+    IntStream.range(0, hosts).forEach(i -> feeders[i / 500].say(i, report));
+    long second = revoke();
+
+    node.pass(millis - 3);
+    assertThat(fleet).allMatch(agent -> through(agent) == first);
+    node.pass(4);
+    assertThat(fleet).allMatch(agent -> through(agent) == second);
   }
 
   @Test

@@ -124,7 +124,8 @@ public final class Feeds {
     subscriber.hold(frame);
     if (subscriber.position() >= ledger.position()
         || subscriber.group == null
-        || subscriber.isBackup()) {
+        || subscriber.isBackup()
+        || !primaries.isFeedNear(subscriber.group, steppedNanos)) {
       subscriber.flush();
     }
   }

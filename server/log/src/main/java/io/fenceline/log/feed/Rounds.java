@@ -49,6 +49,17 @@ final class Rounds {
   /** Heartbeats and leases wait for the next round, and this is well within their slack. */
   private static final long LONGEST_PATIENCE_NANOS = 2 * FeedWindow.SILENT_NANOS;
 
+  /**
+   * Each host answers each round, and the core reads that between commits. Beyond so many hosts,
+   * rounds are kept apart by {@link #SPACING_PER_HOST_NANOS} for each further one.
+   */
+  private static final int UNSPACED_HOSTS = 500;
+
+  private static final long SPACING_PER_HOST_NANOS = 70_000;
+
+  /** An agent that waits longer for a feed sends its other news by itself. */
+  private static final long LONGEST_SPACING_NANOS = 140_000_000;
+
   /** A run of revokes, encoded once for all the subscribers that are at its start. */
   @SuppressWarnings("ArrayRecordComponent") // Feeders are sent each array once, by identity.
   private record Batch(byte[] frame, Extent end) {}
@@ -71,11 +82,13 @@ final class Rounds {
   private int subscribers;
   private long turns;
   private long readyNanos;
+  private long nextRoundNanos;
 
   Rounds(Ledger ledger, Consumer<Subscriber> tooFarBehind, long nowNanos) {
     this.ledger = ledger;
     this.tooFarBehind = tooFarBehind;
     readyNanos = nowNanos;
+    nextRoundNanos = nowNanos;
   }
 
   void add(Subscriber subscriber, long nowNanos) {
@@ -123,7 +136,12 @@ final class Rounds {
 
   /** Zero or less if the next round need not wait for answers. */
   long nanosUntilOpen(long nowNanos) {
-    return window.nanosUntilOpen(patienceNanos, nowNanos);
+    return Math.max(window.nanosUntilOpen(patienceNanos, nowNanos), nextRoundNanos - nowNanos);
+  }
+
+  /** Whether a heartbeat could afford to wait for the group's next feed. */
+  boolean isFeedNear(FeedGroup group, long nowNanos) {
+    return !served.contains(group) || nextRoundNanos - nowNanos <= LONGEST_PATIENCE_NANOS;
   }
 
   /**
@@ -136,6 +154,10 @@ final class Rounds {
     if (subscribers > FeedWindow.FEW_HOSTS) {
       window.sent(ledger.position(), farthestNanos, nowNanos);
     }
+    nextRoundNanos =
+        nowNanos
+            + Math.clamp(
+                (subscribers - UNSPACED_HOSTS) * SPACING_PER_HOST_NANOS, 0, LONGEST_SPACING_NANOS);
     lastFarthestNanos = farthestNanos;
     farthestNanos = 0;
     answers.begin(ledger.position(), nowNanos);

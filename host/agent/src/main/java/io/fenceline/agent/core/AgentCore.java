@@ -44,6 +44,9 @@ public final class AgentCore {
   /** A tick that a feed has caused does the chores this much early, which saves a wake-up. */
   private static final long EARLY_CHORES_NANOS = 15 * MILLIS;
 
+  /** In a storm they wait this much longer for such a tick. */
+  private static final long LATE_CHORES_NANOS = 30 * MILLIS;
+
   /** Feeds alone change nothing about the parents that cannot wait for this long. */
   private static final long PARENTS_NANOS = 20 * MILLIS;
 
@@ -367,13 +370,14 @@ public final class AgentCore {
   /** Returns when there will be more to do. */
   private long doChores(long now) throws IOException {
     if (now + EARLY_CHORES_NANOS >= choresAtNanos) {
-      choresAtNanos = Math.max(now, choresAtNanos) + CHORES_NANOS;
+      choresAtNanos = Math.max(now - LATE_CHORES_NANOS, choresAtNanos) + CHORES_NANOS;
       tableChores.beginRound();
       if (guards.discover()) {
         return now;
       }
     }
-    return tableChores.step() ? now : choresAtNanos;
+    long lateNanos = reporter.isInStorm(now) ? LATE_CHORES_NANOS : 0;
+    return tableChores.step() ? now : choresAtNanos + lateNanos;
   }
 
   private void chooseParents(long now) {

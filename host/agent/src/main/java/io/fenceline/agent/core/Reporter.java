@@ -20,7 +20,7 @@ final class Reporter {
    * In a storm the next feed's answer carries them. This is longer than a large fleet's cycle, or
    * every host would send a second report in each cycle.
    */
-  private static final long STORM_SPACING_NANOS = 150 * MILLIS;
+  private static final long STORM_SPACING_NANOS = 200 * MILLIS;
 
   private final Outbox outbox;
   private final Nodes nodes;
@@ -52,6 +52,11 @@ final class Reporter {
   void fed(long nowNanos) {
     cycleNanos = owedToPrimary ? cycleNanos : nowNanos - fedNanos;
     fedNanos = nowNanos;
+  }
+
+  /** Whether feeds are coming one after another. */
+  boolean isInStorm(long nowNanos) {
+    return Math.max(cycleNanos, nowNanos - fedNanos) < STORM_SPACING_NANOS;
   }
 
   /** How soon another report is expected, if one is about to leave in a storm; else zero. */

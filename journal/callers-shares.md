@@ -41,3 +41,10 @@ By arithmetic, the goal needs a flood's work in flight cut to about one commit's
 
 ## What is still shared in order of arrival
 The log is one queue, so a modest caller waits behind whatever is in flight. So are the API's event loops, its connections (which have no token until their first request), and the budget for requests on large rows.
+
+## Tests that changed with the rule
+`AdmissionTest` makes its old checks through the new accounts. `RefusalTest` expected every grant to be refused while revokes queue, and now expects that of the 65th. `LimitsIT` reached the million apps with one
+token, and now needs about 45. It was not run before the change landed, and failed until it was rewritten.
+
+## What to do next
+Run `BusyCallersIT` with `ROUNDS=300` on a quiet machine, with the callers on other cores, to learn where a modest caller waits. Then share out [connections](bugs/busy-callers-slow-others.md).

@@ -23,3 +23,9 @@ Netty's and Vert.x's diallers each take one address. Rotating or drawing it at r
 both libraries get the winner. That costs one more TCP handshake, and only for a name with several addresses. The client now asks the system's resolver, as the others do, and the JVM keeps an answer for 30 s.
 
 An address that accepts connections and then serves nothing still wins every time.
+
+## Checks, and two mistakes
+The three scripts that showed the faults each held in one run afterwards. At 2 Mbit/s the command revoked all 20,000 rows at its first try, and behind the balancer 40 of 40 revokes were accepted.
+
+The first search for another node dialled on every tick if a dial ended within one, which the tests on a simulated clock showed. And the shaded client takes only listed classes of `base`, so for twenty
+minutes it lacked `Reachable` and could not connect. No test of the client's own module uses that jar.

@@ -235,11 +235,10 @@ class LargeFleetTest {
     connect(hosts).forEach(agent -> node.core.received(agent, join));
     node.pass(1);
 
-    // A batch of this size waits for no beat, so one is applied in every millisecond.
-    int batch = Math.clamp(hosts / 16, 16, 128);
     for (int millis = 1; millis <= 100; millis++) {
-      long position = revoke(batch);
-      assertThat(node.ledger.firstOpen()).isGreaterThan(position - (long) batch * spacingMillis);
+      // A batch of this size is not paced, so one is applied in every millisecond.
+      long position = revoke(16);
+      assertThat(node.ledger.firstOpen()).isGreaterThan(position - 16L * spacingMillis);
     }
 
     assertThat(node.events).filteredOn(Event::hasSealed).hasSize(seals);

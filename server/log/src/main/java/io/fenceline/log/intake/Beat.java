@@ -18,23 +18,13 @@ import java.util.concurrent.TimeUnit;
  * <p>Invariant: requests are released in the order in which they came.
  */
 public final class Beat {
-  /** The time limit grows with the packets that a beat costs: 10 ms for 200 hosts. */
+  /** The time limit grows with the packets that a beat costs. */
   private static final long LIMIT_PER_HOST_NANOS = 50_000;
 
-  /** Further hosts are behind feeders, and add less: it is 28 ms for 2,000. */
-  private static final int DIRECT_HOSTS = 200;
+  private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final long LIMIT_PER_FURTHER_HOST_NANOS = 10_000;
-
-  /** Acceptances, renewals and ends all wait for the beat. */
-  private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /**
-   * A request is a batch, or part of a burst, if it has this many items, and one for as many hosts.
-   */
-  private static final int HEAVY_ITEMS = 16;
-
-  private static final int ALWAYS_HEAVY_ITEMS = 128;
+  /** A request of this weight is a batch, or part of a burst. */
+  private static final int HEAVY = RequestWeigher.ENTRY_WEIGHT + 16;
 
   /**
    * A beat of so many requests lasts {@link #RUSH_NANOS} at least. At such rates the commits are
@@ -51,7 +41,6 @@ public final class Beat {
 
   private long latestNanos;
   private boolean answered;
-  private int hosts;
 
   /** Whether a heavy request has come since the last step. */
   private boolean hurried;
@@ -64,8 +53,7 @@ public final class Beat {
   /** Takes what sends a request on. */
   public void add(int weight, Runnable release) {
     waiting.add(release);
-    if (weight - RequestWeigher.ENTRY_WEIGHT
-        >= Math.clamp(hosts / HEAVY_ITEMS, HEAVY_ITEMS, ALWAYS_HEAVY_ITEMS)) {
+    if (weight >= HEAVY) {
       hurried = true;
       flush();
     }
@@ -77,8 +65,7 @@ public final class Beat {
   }
 
   /** Releases what is due. */
-  public void step(int hostsNow, long nowNanos) {
-    hosts = hostsNow;
+  public void step(int hosts, long nowNanos) {
     if (hurried) {
       // The end of a burst may be light, and must not wait either.
       hurried = false;
@@ -88,15 +75,10 @@ public final class Beat {
     } else if (nanosUntilDue(nowNanos) <= 0) {
       long leastNanos = waiting.size() >= RUSH_REQUESTS ? RUSH_NANOS : 0;
       earliestNanos = nowNanos + leastNanos;
-      latestNanos = nowNanos + Math.clamp(limitNanos(), leastNanos, LONGEST_NANOS);
+      latestNanos = nowNanos + Math.clamp(hosts * LIMIT_PER_HOST_NANOS, leastNanos, LONGEST_NANOS);
       answered = false;
       flush();
     }
-  }
-
-  private long limitNanos() {
-    int direct = Math.min(hosts, DIRECT_HOSTS);
-    return direct * LIMIT_PER_HOST_NANOS + (hosts - direct) * LIMIT_PER_FURTHER_HOST_NANOS;
   }
 
   public long nanosUntilDue(long nowNanos) {

@@ -18,7 +18,7 @@ class BeatTest {
   private final List<Integer> released = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"4, 1", "40, 2", "200, 10", "1200, 20", "10000, 50"})
+  @CsvSource({"4, 1", "40, 2", "200, 10", "10000, 10"})
   void withNoAnswerAStormGoesInOrderAndOnceALimit(int hosts, int limitMillis) {
     for (int millis = 0; millis <= 100; millis++) {
       offer(millis, SINGLE, hosts);
@@ -74,16 +74,6 @@ class BeatTest {
     offer(3, SINGLE, 200);
 
     assertThat(released).containsExactly(0, 1, 2, 3);
-  }
-
-  @Test
-  void inAWideFleetOnlyALargerBurstIsWorthItsPackets() {
-    offer(0, SINGLE, 2_000);
-    offer(1, BURST, 2_000);
-    assertThat(released).containsExactly(0);
-
-    offer(2, RequestWeigher.ENTRY_WEIGHT + 125, 2_000);
-    assertThat(released).containsExactly(0, 1, 2);
   }
 
   private void offer(int millis, int weight, int hosts) {

@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import io.fenceline.raft.transport.LendingLoop;
 import io.netty.channel.EventLoop;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,9 @@ import java.util.function.LongSupplier;
  * The one loop that owns a node's core, and the sockets of its agents and feeders. A turn reads the
  * sockets that are ready, runs the tasks that wait, and ends with a step. An exception from any of
  * them stops it for good.
+ *
+ * <p>When there is more than it can do, sockets and tasks share its time equally, in slices of a
+ * few milliseconds. So reports cannot hold up commits, nor heavy entries renewals.
  *
  * <p>Callers' tasks wait in a queue of their own, which takes a place among the other tasks for a
  * short turn at a time. So however many callers wait, an entry or a renewal waits behind one turn
@@ -60,6 +64,14 @@ final class CoreThread implements Executor, AutoCloseable {
   private volatile boolean running = true;
   private long steppedNanos;
   private long idleNanos;
+
+  /** How long the tasks' last slice took, which the sockets are owed. */
+  private long sliceNanos;
+
+  /** Whether a message has been read in this turn, and when the first since that slice was. */
+  private boolean readInTurn;
+
+  private OptionalLong readingSince = OptionalLong.empty();
 
   /** The step returns how many nanoseconds it can go without being called again. */
   CoreThread(LongSupplier step, Consumer<Throwable> onFatal) {
@@ -103,12 +115,19 @@ final class CoreThread implements Executor, AutoCloseable {
     }
   }
 
-  /** For a handler of one of the loop's sockets. The step comes after all that are ready. */
+  /** For a handler of one of the loop's sockets. Those that are ready share the next step. */
   void runFromSocket(Runnable task) {
     if (running) {
       watch.watch(Thread.currentThread());
+      readInTurn = true;
+      if (readingSince.isEmpty()) {
+        readingSince = OptionalLong.of(System.nanoTime());
+      }
       try {
         task.run();
+        if (!isReadingFor(Math.max(STEP_NANOS, sliceNanos))) {
+          runSlice();
+        }
       } catch (Throwable e) {
         fail(e);
       }
@@ -206,24 +225,39 @@ final class CoreThread implements Executor, AutoCloseable {
     stopped.join();
   }
 
-  /**
-   * Returns how long the next turn can wait. Tasks leave the sockets unread for one step's time.
-   */
+  /** Returns how long the next turn can wait. */
   private long endTurn() {
     if (!running) {
       return Long.MAX_VALUE;
     }
+    if (readInTurn && sliceNanos > STEP_NANOS && isReadingFor(sliceNanos)) {
+      // More sockets may be ready than one turn takes.
+      readInTurn = false;
+      return 0;
+    }
+    readInTurn = false;
     woken.set(false);
     watch.watch(Thread.currentThread());
     try {
-      // What has come together shares the next step.
-      steppedNanos = System.nanoTime();
-      runFor(tasks, Integer.MAX_VALUE, STEP_NANOS);
-      stepNow();
+      runSlice();
     } catch (Throwable e) {
       fail(e);
     }
     return tasks.isEmpty() ? idleNanos : 0;
+  }
+
+  private boolean isReadingFor(long lessThanNanos) {
+    return readingSince.isPresent() && System.nanoTime() - readingSince.getAsLong() < lessThanNanos;
+  }
+
+  private void runSlice() {
+    long startNanos = System.nanoTime();
+    // What has come together shares the next step.
+    steppedNanos = startNanos;
+    runFor(tasks, Integer.MAX_VALUE, STEP_NANOS);
+    stepNow();
+    sliceNanos = steppedNanos - startNanos;
+    readingSince = OptionalLong.empty();
   }
 
   /** Stopping the node waits for the threads that may be running this. */

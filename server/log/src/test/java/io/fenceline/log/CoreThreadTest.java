@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -92,6 +94,53 @@ class CoreThreadTest {
 
       assertThat(fatal.join()).hasMessage("impossible");
       assertThat(thread.offerCall(() -> {}, 0)).isFalse();
+    }
+  }
+
+  @Test
+  void aCommitDoesNotWaitForAllThatTheSocketsHaveBrought() {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      thread.start();
+      AtomicInteger read = new AtomicInteger();
+      CompletableFuture<Integer> readBeforeCommit = new CompletableFuture<>();
+      // The turn before may have been long, and then the sockets are owed as much.
+      thread
+          .loop()
+          .execute(() -> {
+            thread.execute(() -> readBeforeCommit.complete(read.get()));
+            while (!readBeforeCommit.isDone() && read.incrementAndGet() < 5_000) {
+              thread.runFromSocket(
+                  () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3)));
+            }
+          });
+
+      assertThat(readBeforeCommit.join()).isLessThan(5_000);
+    }
+  }
+
+  @Test
+  void afterAHeavyTaskMoreSocketsAreReadThanOneTurnTakes() {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      AtomicInteger turnsLeft = new AtomicInteger(20);
+      Runnable sockets =
+          new Runnable() {
+            @Override
+            public void run() {
+              thread.runFromSocket(turnsLeft::decrementAndGet);
+              if (turnsLeft.get() > 0) {
+                // A timer, unlike a task, does not run before the turn has ended.
+                var _ = thread.loop().schedule(this, 0, TimeUnit.NANOSECONDS);
+              }
+            }
+          };
+      thread.execute(() -> {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+        thread.loop().execute(sockets);
+      });
+      CompletableFuture<Integer> leftAtNextTask = thread.submit(turnsLeft::get);
+      thread.start();
+
+      assertThat(leftAtNextTask.join()).isZero();
     }
   }
 

@@ -57,7 +57,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Listens for agents and feeders, and admits and renews them as {@link HostAdmission} says. Its own
- * threads only make handshakes. From then on a link is read and written on the core's loop.
+ * threads make the handshakes. From then on a host's link is read and written on the core's loop. A
+ * feeder's stays: its messages are few and large, so decoding them costs more than a wake-up.
  */
 final class AgentServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
@@ -76,6 +77,9 @@ final class AgentServer implements AutoCloseable {
   /** Those timers fall on multiples of this, so that several share a wake-up. */
   private static final long REVIEW_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A feeder's link is not read while this many of its messages wait for the core. */
+  private static final int MAX_WAITING = 16;
+
   private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Where the links' traffic goes. No method blocks. */
@@ -83,10 +87,10 @@ final class AgentServer implements AutoCloseable {
     /** The core's. */
     EventLoop loop();
 
-    /** On that loop, whether or not the core is running. */
+    /** On the link's loop, whether or not the core is running. */
     void greeted(String host, Hello hello);
 
-    /** On that loop, and so it runs the task at once. */
+    /** On the link's loop. If that is the core's, it runs the task at once. */
     void onCore(Consumer<Core> task);
   }
 
@@ -173,6 +177,7 @@ final class AgentServer implements AutoCloseable {
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FromAgent> {
+    private final AtomicInteger waiting = new AtomicInteger();
     private @Nullable HostLink link;
 
     /** It had expired when it connected, so the core never hears of it. */
@@ -188,7 +193,13 @@ final class AgentServer implements AutoCloseable {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-      context.pipeline().addBefore(context.name(), null, new LoopMover(listener.loop()));
+      context
+          .pipeline()
+          .addBefore(
+              context.name(),
+              null,
+              new LoopMover(
+                  listener.loop(), channel -> Tls.peer(channel).role() != Credential.Role.FEEDER));
       // A link that never stops talking gets one read in each turn, as the others do.
       context
           .channel()
@@ -259,7 +270,19 @@ final class AgentServer implements AutoCloseable {
       if (message.hasHello()) {
         listener.greeted(from.host(), message.getHello());
       }
-      listener.onCore(core -> core.received(from, message));
+      if (waiting.incrementAndGet() == MAX_WAITING) {
+        throttle(from.channel);
+      }
+      listener.onCore(core -> {
+        core.received(from, message);
+        if (waiting.getAndDecrement() == MAX_WAITING && from.channel.isActive()) {
+          from.channel.eventLoop().execute(() -> throttle(from.channel));
+        }
+      });
+    }
+
+    private void throttle(Channel channel) {
+      channel.config().setAutoRead(waiting.get() < MAX_WAITING);
     }
 
     @Override

@@ -377,7 +377,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   @Override
   public void onCore(Consumer<Core> task) {
-    thread.runFromSocket(() -> task.accept(core()));
+    thread.takeFromSocket(() -> task.accept(core()));
   }
 
   @Override

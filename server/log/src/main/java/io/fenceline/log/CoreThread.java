@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,9 +20,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The one loop that owns a node's core, and the sockets of its agents and feeders. A turn reads the
- * sockets that are ready, runs the tasks that wait, and ends with a step. An exception from any of
- * them stops it for good.
+ * The one loop that owns a node's core, and the sockets of its agents. A turn reads the sockets
+ * that are ready, runs the tasks that wait, and ends with a step. An exception from any of them
+ * stops it for good.
  *
  * <p>When there is more than it can do, sockets and tasks share its time equally, in slices of a
  * few milliseconds. So reports cannot hold up commits, nor heavy entries renewals.
@@ -112,6 +113,19 @@ final class CoreThread implements Executor, AutoCloseable {
   void executeHereIfIdle(Runnable task) {
     if (!running || !tasks.isEmpty() || !loop.tryBorrow(() -> tasks.add(task))) {
       execute(task);
+    }
+  }
+
+  /** As {@link #runFromSocket}, for a socket on any loop. One thread's tasks keep their order. */
+  void takeFromSocket(Runnable task) {
+    if (loop.inEventLoop()) {
+      runFromSocket(task);
+      return;
+    }
+    try {
+      loop.execute(() -> runFromSocket(task));
+    } catch (RejectedExecutionException _) {
+      // The node is stopping.
     }
   }
 

@@ -7,10 +7,11 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Moves a connection to another loop once its handshake has succeeded. A handshake costs as much as
- * a hundred feeds, and anyone can ask for one, so the core's loop makes none.
+ * Moves a connection that is to move to another loop, once its handshake has succeeded. A handshake
+ * costs as much as a hundred feeds, and anyone can ask for one, so the core's loop makes none.
  *
  * <p>Invariant: later handlers hear of the handshake's success, and of each message, on the new
  * loop and in order.
@@ -18,17 +19,22 @@ import java.util.List;
 @SuppressWarnings("FutureReturnValueIgnored") // Each step has a listener, or ends the connection.
 final class LoopMover extends ChannelInboundHandlerAdapter {
   private final EventLoop target;
+  private final Predicate<Channel> moves;
   private final List<Object> early = new ArrayList<>();
 
-  LoopMover(EventLoop target) {
+  LoopMover(EventLoop target, Predicate<Channel> moves) {
+    this.moves = moves;
     this.target = target;
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake) || !handshake.isSuccess()) {
+      context.fireUserEventTriggered(event);
+    } else if (moves.test(context.channel())) {
       context.deregister().addListener(_ -> arrive(context, handshake));
     } else {
+      context.pipeline().remove(this);
       context.fireUserEventTriggered(event);
     }
   }

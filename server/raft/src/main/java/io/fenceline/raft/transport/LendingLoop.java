@@ -22,6 +22,7 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -44,6 +45,9 @@ public final class LendingLoop extends SingleThreadIoEventLoop {
   /** Tasks and timers get their turn after so many sockets. */
   private static final int SOCKETS_AT_ONCE = 128;
 
+  /** And sockets get theirs after so long, which Netty checks after every 64 tasks. */
+  private static final long TASKS_MILLIS = 5;
+
   private final ReentrantLock turn;
   private final LongSupplier afterTurn;
   private final IoHandlerContext sleep = new Sleep();
@@ -59,7 +63,13 @@ public final class LendingLoop extends SingleThreadIoEventLoop {
       Executor thread,
       ReentrantLock turn,
       LongSupplier afterTurn) {
-    super(parent, thread, loop -> new Sockets(epoll().newHandler(loop), turn));
+    super(
+        parent,
+        thread,
+        loop -> new Sockets(epoll().newHandler(loop), turn),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASKS_MILLIS);
     this.turn = turn;
     this.afterTurn = afterTurn;
   }

@@ -153,7 +153,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
     } catch (DamagedFileException e) {
       time.trace(() -> host + " builds its table anew: " + e.getMessage());
     }
-    host.table = new TableFile();
+    host.table = host.newTable();
     return TableWriter.create(host.table.memory, (_, _) -> {}, time.random.nextLong());
   }
 

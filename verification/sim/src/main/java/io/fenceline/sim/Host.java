@@ -1,7 +1,9 @@
 package io.fenceline.sim;
 
 import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.linux.SharedMemory;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
@@ -18,8 +20,25 @@ final class Host {
 
   /** One generation of the table. */
   static final class TableFile {
-    final Memory memory = Memory.allocate(TableLayout.bytesFor(MOST_GRANTS));
+    private static final long BYTES = TableLayout.bytesFor(MOST_GRANTS);
+
+    final Memory memory;
     final Milestones position = new Milestones();
+
+    TableFile() {
+      this(Memory.allocate(BYTES));
+    }
+
+    private TableFile(Memory memory) {
+      this.memory = memory;
+    }
+
+    /** It takes only the pages that are used, and one open file until the process ends. */
+    static TableFile sparse() throws IOException {
+      SharedMemory file = new SharedMemory(Descriptor.anonymous("table"), BYTES, true);
+      file.lengthen(BYTES);
+      return new TableFile(file.memory());
+    }
   }
 
   /** One guard's slot. The kernel holds a lock on it while its owner lives. */
@@ -67,6 +86,11 @@ final class Host {
     certified = name;
     machine = new Machine(name, world.time);
     agent = new AgentRun(this, world);
+  }
+
+  /** Thousands of whole tables would take tens of gigabytes. */
+  TableFile newTable() throws IOException {
+    return world.wide ? TableFile.sparse() : new TableFile();
   }
 
   /** The latest run, which may have been killed. */

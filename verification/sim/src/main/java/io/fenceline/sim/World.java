@@ -73,7 +73,9 @@ final class World {
   Consumer<PeerMessage> onPeerMessage = _ -> {};
 
   private final int sites;
-  private final boolean wide;
+
+  /** Whether it has a thousand hosts or more, behind feeders. */
+  final boolean wide;
 
   /** Replaced only when the log is made to go back. */
   Receipts receipts = new Receipts();

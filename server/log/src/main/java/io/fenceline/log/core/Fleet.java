@@ -253,7 +253,7 @@ final class Fleet {
       if (table != null && Registry.isServedBy(table.row(), renewals.getIncarnations(i))) {
         table.renewed(ledger.position(), nowNanos);
         agents.sendLease(
-            TableKey.of(table.row()),
+            table.row(),
             lease
                 .setIncarnation(renewals.getIncarnations(i))
                 .setRequest(renewals.getRequests(i))

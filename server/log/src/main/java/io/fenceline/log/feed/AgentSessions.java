@@ -17,8 +17,11 @@ import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
+import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,6 +48,9 @@ public final class AgentSessions {
 
   /** A late Subscribe on a link that the agent has given up must not displace the live one. */
   private final Multimap<TableKey, Subscriber> primaries = ArrayListMultimap.create(0, 1);
+
+  /** Tables that are known to have no primary here. Every node sees every host's renewals. */
+  private final BitSet fedElsewhere = new BitSet();
 
   public AgentSessions(Ledger ledger, Forwarder forwarder, HostClockPoller clocks, long nowNanos) {
     this.ledger = ledger;
@@ -148,8 +154,15 @@ public final class AgentSessions {
   }
 
   /** A lease is of no use before the feed has reached its position, so the two go together. */
-  public void sendLease(TableKey table, Lease.Builder lease) {
-    for (Subscriber subscriber : primaries.get(table)) {
+  public void sendLease(TableRow table, Lease.Builder lease) {
+    if (fedElsewhere.get(table.getNumber())) {
+      return;
+    }
+    Collection<Subscriber> fed = primaries.get(TableKey.of(table));
+    if (fed.isEmpty()) {
+      fedElsewhere.set(table.getNumber());
+    }
+    for (Subscriber subscriber : fed) {
       if (subscriber.link().writable()) {
         feeds.sendWithFeed(subscriber, Framing.frame(ToAgent.newBuilder().setLease(lease).build()));
       }
@@ -283,6 +296,7 @@ public final class AgentSessions {
     feeds.subscribe(subscriber);
     if (!subscriber.isBackup()) {
       primaries.put(session.table, subscriber);
+      fedElsewhere.clear(session.tableNumber(ledger));
       sendRoster(session.table);
     }
   }

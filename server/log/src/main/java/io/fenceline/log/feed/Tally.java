@@ -55,6 +55,12 @@ final class Tally {
     private final int table;
     private Report report = Report.getDefaultInstance();
 
+    // Copied from the report, since a merge reads these for every seat.
+    private long through;
+    private long acknowledged;
+    private long roster;
+    private boolean clean = true;
+
     /** The roster under which it is in the list, or -1. */
     private long listedRoster = -1;
 
@@ -89,6 +95,7 @@ final class Tally {
   private int present;
   private long furthest;
   private boolean heard;
+  private boolean outdated;
   private boolean listWanted;
   private long listedNanos;
   private long sentNanos;
@@ -117,13 +124,16 @@ final class Tally {
   }
 
   void reported(Seat seat, Report report) {
-    if (seat.report.getThrough() <= sent.getThrough() && report.getThrough() > sent.getThrough()) {
+    if (seat.through <= sent.getThrough() && report.getThrough() > sent.getThrough()) {
       summary.setLastTable(seat.table);
     }
-    seat.turned |=
-        !ReportSummary.isClean(seat.report)
-            || seat.report.getRosterVersion() != report.getRosterVersion();
+    seat.turned |= !seat.clean || seat.roster != report.getRosterVersion();
     seat.report = report;
+    seat.through = report.getThrough();
+    seat.acknowledged = report.getAcknowledgedThrough();
+    seat.roster = report.getRosterVersion();
+    seat.clean = ReportSummary.isClean(report);
+    outdated |= !isListed(seat);
     seat.passed = false;
     furthest = Math.max(furthest, Math.min(report.getThrough(), ledger.position()));
     heard = true;
@@ -133,6 +143,7 @@ final class Tally {
   void leave(Seat seat) {
     seat.gone = true;
     present--;
+    outdated = true;
     heard = true;
     passWhole(seat);
   }
@@ -170,7 +181,7 @@ final class Tally {
       return null;
     }
     heard = false;
-    if (nowNanos - listedNanos >= LIST_SPACING_NANOS && !seats.stream().allMatch(Tally::isListed)) {
+    if (nowNanos - listedNanos >= LIST_SPACING_NANOS && outdated) {
       listedNanos = nowNanos;
       relist();
     }
@@ -191,19 +202,20 @@ final class Tally {
   }
 
   private static boolean isListed(Seat seat) {
-    return !seat.gone && seat.listedRoster == seat.report.getRosterVersion();
+    return !seat.gone && seat.listedRoster == seat.roster;
   }
 
   private void relist() {
     seats.removeIf(seat -> seat.gone);
     HostList.Builder next = HostList.newBuilder();
     for (Seat seat : seats) {
-      seat.listedRoster = seat.report.getRosterVersion();
+      seat.listedRoster = seat.roster;
       next.addTables(seat.table)
           .addIncarnations(seat.session.incarnation)
           .addRosterVersions(seat.listedRoster);
     }
     list = next.build();
+    outdated = false;
     summary.setListVersion(sent.getSequence() + 1);
     listWanted = true;
   }
@@ -218,8 +230,8 @@ final class Tally {
       Seat seat = seats.get(i);
       boolean merges = i < list.getTablesCount() && merges(seat, least, leastAnswer);
       if (merges) {
-        through = Math.min(through, seat.report.getThrough());
-        acknowledged = Math.min(acknowledged, seat.report.getAcknowledgedThrough());
+        through = Math.min(through, seat.through);
+        acknowledged = Math.min(acknowledged, seat.acknowledged);
       } else if (i < list.getTablesCount()) {
         summary.addExcepted(i);
       }
@@ -235,12 +247,11 @@ final class Tally {
 
   /** A host that is ahead of this node has that from its backup, and is excepted as well. */
   private boolean merges(Seat seat, long least, long leastAnswer) {
-    Report report = seat.report;
     return isListed(seat)
-        && ReportSummary.isClean(report)
-        && report.getThrough() >= least
-        && report.getAcknowledgedThrough() >= leastAnswer
-        && Math.max(report.getThrough(), report.getAcknowledgedThrough()) <= ledger.position()
-        && !seat.session.isWithdrawn(ledger);
+        && seat.clean
+        && seat.through >= least
+        && seat.acknowledged >= leastAnswer
+        && Math.max(seat.through, seat.acknowledged) <= ledger.position()
+        && !(ledger.withdrawals() > 0 && seat.session.isWithdrawn(ledger));
   }
 }

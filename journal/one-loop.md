@@ -10,14 +10,47 @@ CPU, and the core's logic 10%. With 200 agents the product was level with etcd, 
 | A link between nodes is written on the caller's thread | 2 in each commit, 1 for the commit's notice and 1 for the summary |
 | An entry is appended on the thread that proposes it | 1 in each commit |
 | The thread that learns of a commit applies it | 1 for the revoke and 1 for the seal |
-| Agents' and feeders' links are on the core's loop | 1 for the feed and 1 for the report |
+| Agents' links are on the core's loop | 1 for the feed and 1 for the report |
 | The receipt is built beside the history's write | 1 |
 
 That leaves 13 where the leader feeds the host: the API, the core, four for each commit (the follower's link, its disk, the leader's link, the applying thread), the agent, the core
 and the API. A feeding follower adds three. These are counted from the code, and hold only while each loop is asleep when it is wanted. A busy loop is given a task as before, and then
 needs no wake-up either.
 
-FIGURES
+## Counts
+Each commit ran `bench fenceline-singles` once, with three nodes, four hosts and 50 lone revokes a second, on four cores of a machine whose other cores were busy. Wake-ups are the nodes'
+voluntary context switches in 7 s, with everything that they do when idle, divided by the revokes. The compilers are left out.
+
+| after this step | wake-ups | of which the links between nodes; agents' threads; the core | CPU, ms | packets |
+| --- | --- | --- | --- | --- |
+| None | 217 | 81; 17; 18 | 33 | 89 |
+| Writes on the caller's thread | 196 | 55; 17; 20 | 32 | 87 |
+| Appends on the proposing thread | 192 | 55; 16; 19 | 33 | 87 |
+| Agents on the loop, and commits applied by their thread | 169 | 54; 0; 15 | 33 | 87 |
+| Not blocking, and the beat | 133† | 43; 0; 9 | 34 | 76 |
+| Early receipts | 157† | 51; 0; 12 | 35 | 90 |
+
+† The machine was so slow in these two runs that revokes overlapped and shared commits, so they show no gain. Neither step should change the count for a lone revoke.
+
+**The wake-ups fell by 22%, and the CPU did not fall.** I had expected it to follow them. Here a thread spent 130 to 240 µs each time that it woke, the kernel had under a quarter of the samples, and no
+Java method had 1%. So the work seems to cost what it does because its code is cold in the caches, on whichever thread it runs. The times of these runs varied by a factor of four, and are left out.
+
+## Between machines
+Five nodes, ten machines of feeders and 40 of hosts ran the peak, once for each row. The second column also has the parents' summaries and the new rounds, so it isolates nothing.
+
+| | before | with the loop |
+| --- | --- | --- |
+| 2,000 hosts: receipts, p50 / p99 ms | 257 / 845 | 166 / 443 |
+| 2,000 hosts: acceptance, p50 ms | 16 to 27 | 33 |
+| 10,000 hosts: receipts, s | 3.8 / 5.2 | 9.2 / 11.1 |
+| 10,000 hosts: acceptance, p50 | 45 ms | 5.1 s |
+
+That run found three mistakes of mine. Their fixes have not been timed at that size.
+
+- **A saturated loop starved its tasks.** A turn read 128 sockets, and then ran commits and calls for 2 ms. A feeder's read holds thousands of reports. Sockets and tasks now alternate in slices of equal length.
+  The same rule keeps a run of heavy entries from starving renewals, which could have been read only 128 at a time.
+- **Feeders' links do not belong on the loop.** Before, the network threads took 2.6 cores of five nodes at 10,000 hosts, beside the cores' 3.2. They are back on those threads.
+- **A longer beat for wide fleets** (28 ms at 2,000 hosts, and 50 at most) was meant to cut rounds and packets. It stood in series with the feed's rounds, which do that without delaying any acceptance. It was reverted.
 
 ## Lending a loop, and not merging them
 The prototype has the links between nodes on the core's loop. That would give the same four wake-ups for a commit, and I did not build it. The library answers an append on the thread that
@@ -41,7 +74,7 @@ Who may borrow what follows from who waits for the borrower.
 empty, or if over 64 KiB of proposals are open. The last rule also rules out a deadlock that I found on paper. A link's thread can wait, holding a replicator's lock, for room in the
 library's queue of commits. Only the core empties that queue, and it would want the same lock. With at most 256 proposals open, the 16,384 places cannot fill.
 
-Handshakes stay on threads of their own, and a link moves to the core's loop afterwards. A loop takes 128 sockets at once and one read from each, so neither a crowd nor one talkative host keeps a commit waiting.
+Handshakes stay on threads of their own, and a host's link moves to the core's loop afterwards. A loop takes 128 sockets at once, and one read from each.
 
 Both rules about time still hold. `Core.applyNew` reads the clock after the commit, on whichever thread has the turn. Stamping and ordering happen in one turn, which one thread holds.
 
@@ -50,13 +83,11 @@ Both rules about time still hold. `Core.applyNew` reads the clock after the comm
 | --- | --- | --- |
 | Light requests leave | after the median time of a gathering, less the distance | when the last ones' seal is proposed |
 | Appends in a beat | two, for the requests and for the seal | one |
-| The time limit | 50 µs a host, up to 10 ms | the same up to 200 hosts, then 10 µs a host, up to 50 ms |
+| The time limit | 50 µs a host, up to 10 ms | the same |
 | A rush | 400 items in a window of 100 ms | 8 requests in one beat |
 
 The seal, the renewals and the requests stay separate entries, and share one append and one sync. One entry for all would have saved a few bytes and one write of the head row. It would have needed a
 new format, and a request does not see the rows that its own entry has written.
-
-The longer limit is for wide fleets. Between 56 machines, 2,000 hosts were fed about 70 rounds a second, and the prototype, which was twice as quick there, ran 16 to 25. Acceptances wait for the beat too, which is why it stops at 50 ms.
 
 ## Not blocking
 The applying thread now waits for room in the rows' and the history's queues before it hands entries over. Each queue holds as much again as what counts as full. The core can therefore still wait in
@@ -79,4 +110,5 @@ Pausing on the loop itself, and going on later, would be exact. But `leading`, s
 - **A floor of 2 ms for every beat,** as in the prototype, made a serial caller wait whenever any host was silent, even in a fleet of one. The limit now shrinks with the fleet.
 - **Routine renewals every 40 ms at any size** would take a third of a small quiet log's appends away, and one constant. It also delays a host's second lease, which two tests pin, so the price for each host stays.
 - **A borrower was not one of the product's own threads,** so a guard in the same JVM as an embedded log would have judged its writes as the application's. Reading `OwnThreads` showed that.
+- **The library's timer for reads** ticked 100 times a second on every node that had ever confirmed one. The counts showed it, and reads now have a timeout of their own.
 - **The first counts were worthless.** Five nodes and a fleet filled the four cores at hand at 100 revokes a second, and a saturated thread does not sleep.

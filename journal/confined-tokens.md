@@ -14,6 +14,9 @@ In a trial of release 0.5.0, a partner hospital's token listed and revoked anoth
 | A role for each app | An older node fails to parse it, with a 500. Roles are also an enum that endpoints compare. |
 | **A new prefix, `flt3`** | Chosen. An older node refuses it with 401, and the MAC covers the prefix. |
 
+A node built from 04dc6709 gave 401 for such a token. An upgraded follower under that release's leader enforced the limit,
+served the stream, and refused the calls of erasure with 503. That was tried by hand, and no test repeats it.
+
 ## Where it is enforced
 
 Checks in each endpoint would fail open for the next endpoint. Endpoints also call the log on their own account, so

@@ -39,6 +39,13 @@ close therefore goes to every app that she has ever granted.
 Older events get the kind `unattributed`, with no names. Sending the patient to every app would leak her, and sending
 nothing would lose a revoke in silence. A `revoke` without its patient would read as that of the whole app.
 
+## What is not measured
+
+`WatchFaultsIT` has a thousand readers miss nothing through three changes of leader. Their lag at the peak, and what they
+cost receipts, have not been timed on a quiet machine. The Java client sends them all to the leader, and sending them to
+followers is the first thing to try if receipts suffer. An app's reader that is far behind reads every position, since
+the search index does not file whole patients by app.
+
 ## Smaller choices
 
 - `now` never waits. A wait from now that failed over would begin at a later now, and lose what came between.

@@ -12,6 +12,7 @@ from . import (
     end_dates,
     ended,
     epochs,
+    lists,
     operations,
     receipts,
     restore,
@@ -32,6 +33,8 @@ CHECKS = (
     ended.in_receipts,
     ended.in_replies,
     ended.live_again,
+    lists.exact,
+    lists.stated,
     effects.in_time,
     effects.forgeries_fail,
     effects.refusals_true,
@@ -117,6 +120,7 @@ def coverage(record: Record) -> Json:
             "width of 'accepted', median and most, ms": [median(widths), max(widths)],
             "refusals": Counter(refusal["reason"] for refusal in events["refusal"]),
         }
+        | lists.coverage(record)
         | returns.coverage(record)
         | roll_calls.coverage(record)
         | withdrawals.coverage(record)

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from .api import Api, insist
+from .lists import record_lists
 from .tape import Json, Tape, digest, now_us, receipt_digests, without_proof
 
 SAMPLE = 300
@@ -67,6 +68,7 @@ def collect(profile: Path, launcher: Path, out: Path) -> None:
             restores = insist(api, other, "/v1/restores", also=404)
             tape.write("copy", node=other, digest=value, lists_restores="restores" in restores)
     _prove_checkpoints(api, out, tape)
+    record_lists(api, list(all_receipts(api, node)), tape)
     rng = random.Random(last)
     sample = rng.choices(range(1, last + 1), k=SAMPLE) + rng.choices(fenced or [last], k=SAMPLE)
     _verify(api, sorted(set(sample)), launcher, profile.parent / "auditor.pub", out, tape)

@@ -46,7 +46,7 @@ public final class SizeCommand implements Callable<Integer> {
       converter = Steps.class,
       description =
           "load=GRANTS, peak=SECONDS, uncached=SECONDS, sizes, new-hosts=COUNT, cold-start,"
-              + " away=SECONDS, emptied, mass=GRANTS or midnight.")
+              + " away=SECONDS, emptied, mass=GRANTS, midnight or affected=GRANTS.")
   List<Step> steps = List.of();
 
   @Option(names = "--generated", description = "Grants to write straight into the ledger first.")

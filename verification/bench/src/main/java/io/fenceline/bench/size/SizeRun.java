@@ -87,6 +87,16 @@ final class SizeRun implements AutoCloseable {
         fromNanos = System.nanoTime();
         awaitMass(report);
       }
+      case AFFECTED -> {
+        Breach breach = new Breach(nation, grants, Math.min(amount, grants), client, findings);
+        report.put("per_s", load(0, breach.grants(), breach::grant));
+        long receipt = breach.revoke();
+        fromNanos = System.nanoTime();
+        Duration used = nodes.cpu();
+        report.put("pages", breach.list(receipt));
+        report.put("listed_after_s", seconds(System.nanoTime() - fromNanos));
+        report.put("log_cpu_s", seconds(nodes.cpu().minus(used).toNanos()));
+      }
     }
     if (bystander.lostMillis() > lostMillis) {
       report.put("lost_work_ms", bystander.lostMillis() - lostMillis);

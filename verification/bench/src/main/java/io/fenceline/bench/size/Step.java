@@ -17,7 +17,8 @@ record Step(Kind kind, long amount) {
     AWAY,
     EMPTIED,
     MASS,
-    MIDNIGHT
+    MIDNIGHT,
+    AFFECTED
   }
 
   static Step parse(String text) {

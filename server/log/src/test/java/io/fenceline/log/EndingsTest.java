@@ -5,7 +5,9 @@ import static io.fenceline.log.OneNode.revoking;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.fenceline.history.Endings;
+import io.fenceline.log.affected.AffectedLists;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Answer;
@@ -67,6 +69,61 @@ class EndingsTest extends OnOneNode {
       }
     }
     assertThat(endedBy.values().stream().mapToInt(List::size).sum()).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aRevokesListIsExactThoughRowsChangeBetweenItsSteps(int seed) throws IOException {
+    Random random = new Random(seed);
+    act(random, 60);
+    restore(1);
+    act(random, 60);
+    DirectLists lists = new DirectLists(state, () -> act(random, 2));
+
+    for (long id : enders()) {
+      AffectedLists.Draft list = lists.ofReceipt(id);
+      assertThat(listed(list, false)).containsExactlyInAnyOrderElementsOf(endedBy(id));
+      assertThat(list.statement().isExact()).isTrue();
+    }
+  }
+
+  @Test
+  void aListFromBeforeEpochsWereRecordedLacksNobodyAndSaysWhetherItIsExact() throws IOException {
+    Random random = new Random(9);
+    act(random, 200);
+    state.close();
+    state = open(directory.resolve("upgraded"));
+    state.load(unzip("/snapshot-of-0.2.0.zip"));
+    long upgradedAt = state.ledger().position();
+    act(random, 200);
+
+    int inexact = 0;
+    for (long id : enders()) {
+      AffectedLists.Draft list = new DirectLists(state, () -> {}).ofReceipt(id);
+      assertThat(endedBy(id)).containsAll(listed(list, false));
+      assertThat(Iterables.concat(listed(list, false), listed(list, true)))
+          .containsAll(endedBy(id));
+      assertThat(list.statement().isExact())
+          .isEqualTo(listed(list, false).size() == endedBy(id).size());
+      assertThat(list.statement().isExact() || id <= upgradedAt).isTrue();
+      inexact += list.statement().isExact() ? 0 : 1;
+    }
+    assertThat(inexact).isPositive();
+  }
+
+  private List<Long> enders() {
+    return endedBy.values().stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+
+  private List<Target> endedBy(long id) {
+    return endedBy.keySet().stream().filter(grant -> endedBy.get(grant).contains(id)).toList();
+  }
+
+  private static List<Target> listed(AffectedLists.Draft list, boolean perhaps) {
+    return list.grants().stream()
+        .filter(row -> row.perhaps() == perhaps)
+        .map(row -> target(row.patient(), row.app(), row.scope()))
+        .toList();
   }
 
   @Test

@@ -20,6 +20,7 @@ import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.receipt.AffectedGrant;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -155,6 +156,20 @@ class UpgradeTest extends OnOneNode {
         Ticket.parse(ask(granting(target(COMPOSED, "diary", "labs"), 1)).getGrants(0).getTicket());
     assertThat(tags.fits(again)).isTrue();
     assertThat(stamp(again)).isEqualTo(again.stamp());
+  }
+
+  @Test
+  void theFirstReleasesRevokesAreListedAsNotExactAndLaterOnesInEverySpelling() throws IOException {
+    replay(true);
+    long later = ask(revoking("", target("", "caf\u00e9", ""))).getFirstPosition();
+    DirectLists lists = new DirectLists(state, () -> {});
+
+    assertThat(lists.ofReceipt(1).statement().isExact()).isFalse();
+    assertThat(lists.ofReceipt(1).grants()).isNotEmpty().allMatch(AffectedGrant::perhaps);
+    assertThat(lists.ofReceipt(later).statement().isExact()).isTrue();
+    assertThat(lists.ofReceipt(later).grants())
+        .extracting(AffectedGrant::app)
+        .containsExactly("caf\u00e9", "caf\u00e9");
   }
 
   @Test

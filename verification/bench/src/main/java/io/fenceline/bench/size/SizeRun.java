@@ -91,6 +91,8 @@ final class SizeRun implements AutoCloseable {
         Breach breach = new Breach(nation, grants, Math.min(amount, grants), client, findings);
         report.put("per_s", load(0, breach.grants(), breach::grant));
         long receipt = breach.revoke();
+        report.put("lost_work_before_ms", bystander.lostMillis() - lostMillis);
+        lostMillis = bystander.lostMillis();
         fromNanos = System.nanoTime();
         Duration used = nodes.cpu();
         report.put("pages", breach.list(receipt));

@@ -1,5 +1,6 @@
 package io.fenceline.log.affected;
 
+import com.google.common.collect.Lists;
 import io.fenceline.log.ledger.GrantSampler;
 import io.fenceline.log.ledger.GrantSampler.Read;
 import io.fenceline.log.ledger.GrantSampler.Sample;
@@ -16,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Samples grants for one page of a list, on that page's thread. Its methods block. */
 final class Samples {
-  /** The ledger's thread is given about so many grants at a time. */
+  /** Rows are read ahead until they have about so many grants. */
   private static final int MOST_LOAD = 4_096;
+
+  /** The ledger's thread takes so many patients in one task, and does its other work in between. */
+  private static final int PATIENTS_AT_ONCE = 256;
 
   /** A row that has changed under so many reads is written all the time, and so is in memory. */
   private static final int READS_OFF_THE_CORE = 4;
@@ -85,10 +89,13 @@ final class Samples {
     return sample(reads);
   }
 
-  private List<Sample> sample(List<Read> first) {
-    if (first.isEmpty()) {
-      return List.of();
-    }
+  private List<Sample> sample(List<Read> all) {
+    List<Sample> samples = new ArrayList<>(all.size());
+    Lists.partition(all, PATIENTS_AT_ONCE).forEach(some -> samples.addAll(sampleAtOnce(some)));
+    return samples;
+  }
+
+  private List<Sample> sampleAtOnce(List<Read> first) {
     Read[] reads = first.toArray(Read[]::new);
     @Nullable Sample[] samples = new Sample[reads.length];
     for (int round = 1; Arrays.asList(samples).contains(null); round++) {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.Leftovers;
+import io.fenceline.client.Targets;
 import io.fenceline.receipt.AffectedGrant;
 import io.fenceline.receipt.ListDigest;
 import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Verifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -112,6 +115,32 @@ class ConsoleBreachIT {
     browser.shows("#affected-state", "Name one app, one receipt or one case");
     list("case", "B-2", "#save-list");
     browser.shows("#affected-state", "Cannot list them", "spelled exactly");
+  }
+
+  @Test
+  void aCaseIsFollowedToItsErasure(@TempDir Path downloads) throws Exception {
+    browser.devTools(
+        "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", "" + downloads));
+    await(client.stores().declare("lake", "admin", Duration.ofDays(1)));
+    await(client.stores().declare("vendor", "partner", Duration.ofSeconds(1)));
+    client.revoke(Targets.app("diary"), "key", "B-3").await();
+
+    browser.search(Map.of("case", "B-3"));
+    browser.shows("#erasure-state", "0 of 2 stores", "Overdue: 1");
+    browser.shows("#stores tr:first-child", "vendor", "partner", "overdue since");
+    browser.shows("#stores tr:last-child", "lake", "pending, and due by");
+
+    var sweep = await(client.stores().beginSweep("lake"));
+    await(
+        client.stores().state("lake", sweep.generation(), sweep.completeThrough(), Leftovers.NONE));
+    browser.shows("#erasure-state", "By their owners' word, 1 of 2 stores");
+    browser.shows("#stores tr:last-child", "lake", "its owner stated at");
+
+    browser.click("#save-erasure");
+    Path file = downloads.resolve("case-B-3.erasure.json");
+    soon(() -> assertThat(file).isNotEmptyFile());
+    Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
+    assertThat(verifier.verifyErasures(Files.readAllBytes(file)).stores()).hasSize(2);
   }
 
   private void list(String field, String text, String button) {

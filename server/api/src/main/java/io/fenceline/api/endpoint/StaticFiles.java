@@ -26,6 +26,7 @@ public final class StaticFiles {
         file("console/case.js", SCRIPT),
         file("console/dialog.js", SCRIPT),
         file("console/dom.js", SCRIPT),
+        file("console/erasure.js", SCRIPT),
         file("console/wording.js", SCRIPT),
         file("console/fleet.js", SCRIPT),
         file("console/holds.js", SCRIPT),

@@ -34,6 +34,9 @@
  * @typedef {{app?: string, receipt?: string, case?: string}} ListOf
  * @typedef {{receipt?: number, patient: string, app: string, scope: string, perhaps?: boolean}} AffectedGrant
  * @typedef {{grants: AffectedGrant[], next?: string, total?: number, exact?: boolean, proof?: object}} AffectedPage
+ * @typedef {{name: string, owner: string, state: "erased" | "exceptions" | "pending" | "overdue" | "retired", due?: string,
+ *   statement?: {kept: number, exceptions: string, at: string}}} Store
+ * @typedef {{through: number, stores: Store[]}} ErasureReport
  * @typedef {{receipt?: number, text: string}} Remark
  * @typedef {{state: "live" | "held" | "to_be_revoked" | "revoked", granted_again: boolean, caveat?: string,
  *   reasons: Remark[], endings: Remark[]}} GrantStatus
@@ -156,6 +159,12 @@ export const caseSummary = async (selection, after) =>
 /** @param {ListOf} of @param {string | undefined} after @returns {Promise<AffectedPage>} */
 export const affected = async (of, after) =>
   (await ask("v1/affected", { ...of, receipt: of.receipt && Number(of.receipt), after }, SLOW_TIMEOUT_MILLIS)).json();
+
+/** @param {string} name a case @returns {Promise<ErasureReport>} */
+export const erasures = async (name) => (await ask("v1/erasures/report", { case: name }, SLOW_TIMEOUT_MILLIS)).json();
+
+/** @param {string} name a case @returns {Promise<Blob>} */
+export const erasureProof = async (name) => (await ask("v1/erasures/report?prove=true", { case: name }, SLOW_TIMEOUT_MILLIS)).blob();
 
 /** @param {object} selection @returns {Promise<Blob>} */
 export const bundle = async (selection) => (await ask("v1/bundles", selection, SLOW_TIMEOUT_MILLIS)).blob();

@@ -5,6 +5,7 @@
 import * as api from "./api.js";
 import { receiptLink } from "./dialog.js";
 import { byId, count, counted, fill, keep, messageOf, show, targetCells, toned, utc } from "./dom.js";
+import { drawErasure, refreshErasure, selectErasure } from "./erasure.js";
 import { endedState, GUARDS_UNKNOWN, UNKNOWN } from "./wording.js";
 
 /**
@@ -25,6 +26,7 @@ let shown;
 export function selectCase({ id, case: name, from, until, patient, app }, redraw) {
   const mine = name && !id ? { selection: { case: name, from, until }, wider: Boolean(patient || app), settled: NOTHING, firstMiss: 0 } : undefined;
   shown = mine;
+  selectErasure(mine?.selection.case, redraw);
   if (!mine) return;
   byId("bundle").onclick = () => save(mine, redraw);
   byId("more-misses").onclick = () => {
@@ -39,7 +41,7 @@ export async function refreshCase(status) {
   const mine = shown;
   const version = api.receiptsVersion(status);
   const { lapses } = api.contact;
-  if (!mine || mine.busy || (mine.version === version && mine.lapses === lapses)) return false;
+  if (!mine || mine.busy || (mine.version === version && mine.lapses === lapses)) return Boolean(mine?.sum?.revokes) && refreshErasure();
   mine.busy = true;
   try {
     let sum = mine.settled;
@@ -55,6 +57,7 @@ export async function refreshCase(status) {
     Object.assign(mine, { sum: undefined, error: messageOf(error) });
   }
   mine.busy = false;
+  if (mine.sum?.revokes) void refreshErasure();
   return true;
 }
 
@@ -73,6 +76,7 @@ const add = (sum, next) => ({
 /** @param {boolean} current */
 export function drawCase(current) {
   byId("case").hidden = !shown;
+  drawErasure(current, Boolean(shown?.sum?.revokes));
   if (!shown) return fill("misses", [], row, "");
   const { sum, firstMiss, saving, saved } = shown;
   show("case-note", shown.wider ? "This total and this bundle are of the whole case, and not only of the patient or app that you named." : "");

@@ -35,6 +35,26 @@ voluntary context switches in 7 s, with everything that they do when idle, divid
 **The wake-ups fell by 22%, and the CPU did not fall.** I had expected it to follow them. Here a thread spent 130 to 240 µs each time that it woke, the kernel had under a quarter of the samples, and no
 Java method had 1%. So the work seems to cost what it does because its code is cold in the caches, on whichever thread it runs. The times of these runs varied by a factor of four, and are left out.
 
+## On a quiet machine
+`verification/bench/suite lone fleet` ran three times in turn on 32 cores. The second commit also has the parents' summaries, the new rounds and fewer probes, so no step is timed by itself.
+
+| | 33add5af | ccd98726 | target |
+| --- | --- | --- | --- |
+| A lone revoke, p50 / p99 ms | 6.9 / 10.1, 5.6 / 10.8, 6.6 / 9.5 | 6.3 / 9.2, 5.1 / 8.1, 5.7 / 8.5 | 3.5 |
+| Its acceptance, p50 | 2.9 to 3.5 | 2.7 to 3.2 | |
+| The log's cores | 2.4 to 2.8 | 1.8 to 2.2 | |
+| 200 agents, p50 / p99 ms | 12.7 / 20.2, 11.3 / 20.0, 12.7 / 22.3 | 12.8 / 20.0, 13.7 / 21.7, 15.5 / 23.8 | half of 13 / 24 |
+| Their acceptance, p50 | 4.6 to 5.2 | 6.7 to 8.3 | |
+| The log's cores; the agents' | 7.5 to 7.7; 2.8 | 3.9 to 4.2; 1.8 | 3.5 |
+| Packets, thousands a second | 116 to 137 | 68 to 78 | |
+
+**The log's CPU with 200 agents nearly halved, and both targets for time are missed.** A lone revoke is about 0.7 ms quicker, and one in a storm about 1.8 ms slower.
+
+- Eleven fewer wake-ups in a row bought about 60 µs each. So the hand-offs were about a tenth of a lone revoke's time, where I had taken them for half. An acceptance, with one commit and seven wake-ups, still takes 3 ms.
+  The syncs, the client and cold code are what is left, and I have no trace that divides it among them.
+- In the storm the loss is in the acceptance, and so in the wait for the beat. A beat now lasts for a commit and a gathering, where it was a gathering alone, and the commit no longer overlaps the last round.
+  Packets fell about as much as the CPU did, so most of that gain probably comes from fewer beats, and not from fewer wake-ups.
+
 ## Between machines
 Five nodes, ten machines of feeders and 40 of hosts ran the peak, once for each row. The second column also has the parents' summaries and the new rounds, so it isolates nothing.
 
@@ -105,6 +125,12 @@ Pausing on the loop itself, and going on later, would be exact. But `leading`, s
 - **An entry is still encoded for each follower.** The library builds a message for each, with its own addresses.
 - **The history's writer still wakes for each event on every node.** It took 6% of the CPU. Writing every 20 ms while nobody waits would save most of that, but the API stamps connections with the
   history's position, and a stale stamp makes a caller repeat a grant.
+
+## What to try next
+1. Shorten the beat's limit, now that the feed's rounds pace the hosts. Commits then overlap the gathering again, for more CPU.
+2. Divide a lone acceptance's 3 ms with the trace's phases and a timer on the sync, before removing any further hand-off.
+3. Run 10,000 hosts again. A node still reads each host's report from its feeder on the core.
+4. Test a whole node whose history's writer is stopped. Only the rows' queue has a test of the pause.
 
 ## What went wrong
 - **A floor of 2 ms for every beat,** as in the prototype, made a serial caller wait whenever any host was silent, even in a fleet of one. The limit now shrinks with the fleet.

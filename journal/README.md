@@ -189,6 +189,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [majority-proofs](majority-proofs.md): A majority of nodes sign each proof, and witnesses can cosign it.
 - [incident-bundles](incident-bundles.md): A logged manifest fixes what a bundle holds.
 - [counting-a-bundle](counting-a-bundle.md): A majority gathers each bundle itself, and signs up to what time it is whole.
+- [cases-in-parts](cases-in-parts.md): A large case is a chain of ordinary bundles whose times meet.
+- [affected-lists](affected-lists.md): A revoke's list is worked out backwards from the present rows, and its signed digest travels in the cursor.
 - [history-archive](history-archive.md): Old history leaves a node only once two directories are known to hold it.
 - [claims-of-receipts](claims-of-receipts.md): The words claim only guarded work, and name weaker guards, with no change of format.
 - [listed-signers](listed-signers.md): Auditors' files list each signer with its node and quorum, and an upgrade cannot know them all.

@@ -209,6 +209,7 @@ final class Fleet {
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
       hosts.cohorts().forgetSilentParents(nowNanos);
+      agents.feeds().expectHostsEach(hosts.all().size() / Math.max(1, log.nodes().size() - 1));
       clocks.follow(ledger.registry());
       advise(nowNanos);
       announce(false, nowNanos);

@@ -105,9 +105,16 @@ public final class Feeds {
     return primaries.answeredThrough();
   }
 
-  /** How long a receipt usually takes, from the revoke's entry to the seal's. */
+  /** How long a receipt usually takes, if its revoke has just missed a round. */
   public long usualNanos() {
-    return overdue.usualNanos();
+    return overdue.usualNanos() + overdue.spacingNanos;
+  }
+
+  /**
+   * Each feeding node has about so many hosts. Backups must not fill the gaps between its rounds.
+   */
+  public void expectHostsEach(int hosts) {
+    overdue.spacingNanos = Rounds.spacingNanos(hosts);
   }
 
   public boolean hasPrimaries() {

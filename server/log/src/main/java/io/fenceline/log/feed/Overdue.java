@@ -24,6 +24,9 @@ final class Overdue {
   private long applied;
   private long nextLookNanos;
 
+  /** How long a revoke may wait for its round although nothing is late. */
+  long spacingNanos;
+
   Overdue(long sealedThrough, long nowNanos) {
     nextLookNanos = nowNanos;
     applied = sealedThrough;
@@ -52,7 +55,7 @@ final class Overdue {
   }
 
   long patienceNanos() {
-    return Math.min(usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS);
+    return Math.min(usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS) + spacingNanos;
   }
 
   /** Zero or less if {@link #look} would find something. */

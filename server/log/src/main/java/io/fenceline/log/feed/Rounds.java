@@ -154,15 +154,17 @@ final class Rounds {
     if (subscribers > FeedWindow.FEW_HOSTS) {
       window.sent(ledger.position(), farthestNanos, nowNanos);
     }
-    nextRoundNanos =
-        nowNanos
-            + Math.clamp(
-                (subscribers - UNSPACED_HOSTS) * SPACING_PER_HOST_NANOS, 0, LONGEST_SPACING_NANOS);
+    nextRoundNanos = nowNanos + spacingNanos(subscribers);
     lastFarthestNanos = farthestNanos;
     farthestNanos = 0;
     answers.begin(ledger.position(), nowNanos);
     served.forEach(group -> queue(group, nowNanos));
     served.clear();
+  }
+
+  /** The least time between the rounds of a node that feeds so many hosts. */
+  static long spacingNanos(int hosts) {
+    return Math.clamp((hosts - UNSPACED_HOSTS) * SPACING_PER_HOST_NANOS, 0, LONGEST_SPACING_NANOS);
   }
 
   private void queue(FeedGroup group, long dueNanos) {

@@ -46,6 +46,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [reusing-numbers](reusing-numbers.md): How an ended grant's number passes on.
 - [sharing-the-log](sharing-the-log.md): A share for single grants, batches bounded by time, and a record of each stall.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.
+- [quiet-log](quiet-log.md): A quiet log's cost follows its messages, and which of them were dropped.
+- [follower-acknowledgements](follower-acknowledgements.md): The rules under which followers could commit by each other's word.
 - [cold-start](cold-start.md): A snapshot is loaded on every core, and replay keeps half of the starts above 4 s.
 - [log-loops](log-loops.md): Nothing in the replicated log feeds on its own delay after a stall of 10 s.
 - [cluster-time](cluster-time.md): A time is an interval on which most log nodes agree.
@@ -86,6 +88,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [receipt-latency](receipt-latency.md): The first full-size runs showed that waiting for the hosts was most of the time.
 - [waking-guards](waking-guards.md): Guards were woken through one shared futex. Scanning replaced that.
 - [stragglers](stragglers.md): How long to wait for the slowest guard. Scanning replaced that too.
+- [tracing-rounds](tracing-rounds.md): Ten revokes a second are traced by looking at the hosts, so a slow one names its stage.
 - [traced-rounds](traced-rounds.md): A full-size trace of where a receipt's time goes.
 - [scanning-slots](scanning-slots.md): The agent scans slots instead of waking guards, which answer later in a roll call.
 - [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts.

@@ -25,7 +25,7 @@ A reading of another node ages on our own clock, which may be 10% off, so it wid
 | Trust our own clock between checks | none, but false for a while after its rate changes; not built |
 | Ask one node every 5 ms, in turn (25 ms on a follower that has stamped nothing for 10 s) | p50 1.2 ms on three nodes and 2.4 ms on five, measured on a busy machine |
 
-We took the last. It costs each node 200 calls a second, whatever the cluster's size.
+We took the last. It costs each node 200 calls a second, whatever the cluster's size. The period is [now 12 ms](quiet-log.md).
 
 ## Rates
 

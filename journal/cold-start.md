@@ -72,3 +72,24 @@ Each figure is one fault's slowest receipt in seconds, which includes the 2 s fo
 The dates are not the cause. But the very first run had one stall of acceptance of 23 s, and **its cause is not known,** since its logs were not kept. The median receipt fell from run to run whatever the commit,
 through 2,450, 264, 55, 7, 7 and 7 ms. That suggests the new machine's first use of its memory or disk, and does not rule out a fault in a restart.
 Three more runs of 9a598b6f on another machine did not repeat it: their nine faults took 5.0 to 6.6 s.
+
+## Another look
+The aim of 4 s is **still missed,** and no start was timed on a quiet machine. One start of three nodes on four shared
+cores, with 300,000 grants, one host and 667 revokes a second, took about 11 s under a profiler.
+
+| step | seconds | share of the first 7 s of CPU |
+| --- | --- | --- |
+| The JVM, the stores and the snapshot | 3.9 | 18% on the main thread, and 14% in preloading |
+| The gate and the election | 1.0 | |
+| The replay | 4.9 | |
+| The first acceptances | about 1 | |
+| Compilers, throughout | | 31% |
+
+- **The replay was of small entries,** about one for each revoke and one for its seal. A log counted as busy only by
+  bytes, so this one took its snapshots 11 to 15 s apart. An entry now counts as 400 bytes more, so 5,000 of them bring a
+  snapshot after 3 s. A wide fleet's beat makes too few entries for that to change its snapshots. The start was not timed again.
+- **Replaying before the election** would hide a second of it. Each entry's `settled_index` says what was committed, so a
+  node could apply that far by itself. It was not built. The library takes a commit index only from a leader, and a
+  made-up one would depose the real leader. Going round the library has a trap: after an operator has started the log from
+  some of its nodes, an absent one may hold committed entries that the rest have overwritten.
+- **Unpacking RocksDB's library** is an eighth of the main thread, and could go to the `Preloader`.

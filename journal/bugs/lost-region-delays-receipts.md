@@ -52,3 +52,46 @@ gain nor a slowdown. The commits differ in other fixes too, and neither had the 
 
 Four of the runs refused one or two valid jobs. That count includes the lost region's own, and whose they were was not
 checked.
+
+## The cause, proved
+
+[Traces of rounds](../tracing-rounds.md) ruled the log out. In three runs of `box-lost-site` on 32 quiet cores the
+slowest receipts took 5.3, 6.4 and 6.4 s, and were due just before the split. No traced revoke took over 5.0 s to its
+seal at the new leader, and in the two slow runs none took over 4.5 s. So the time went after the seal.
+
+The client sends revokes in groups, each of which is one line of its call stream. When a failover moved a group that had
+been accepted, it asked for each receipt with an HTTP request of its own. At the peak that is 2,000 to 4,000 requests,
+many of them first at a follower and then at the leader. Each has its own stream, token check, hand-overs to a worker
+and whole receipt. They are also the oldest revokes, so their delay comes on top of the longest fence wait. The earlier
+fix had made more of them.
+
+A line `receipts` now waits for all of a moved group's receipts. A node that does not name it in `fenceline-more-calls`
+is asked as before.
+
+To prove it on four cores, a drill with three nodes in three regions took 300 revokes a second, and 10,000 a second in the
+last 0.4 s before the split. That moves about as many revokes as the peak does. The two builds differ only in whether the
+nodes name the new line. The cores were saturated, so only the difference means anything.
+
+| three runs each | slowest receipt, s | longest stall, s | calls for receipts, with the audit's |
+| --- | --- | --- | --- |
+| A request for each receipt | 7.8, 8.9, 7.4 | 1.3, 2.3, 1.5 | 5,588; 4,608; 3,660 |
+| A line for each group | 4.9, 5.9, 5.2 | 0.8, 0.8, 0.8 | 574; 579; 504 |
+
+At an even 2,500 a second, with about 750 moved revokes, one pair gave 5.5 and 5.4 s. That is why small drills never had
+the tail. The run with 200 hosts and its 12.1 s was not repeated.
+
+`ClientFailoverTest.acceptedRevokesAreNotSentAgainButOnlyWaitedFor` now expects the one line, and `RevokeGroupsTest` has
+two cases for the node's side.
+
+## What is still on top of the fence wait
+
+- **The election, for some revokes.** A renewal that the lost leader had replicated, but not announced as committed, is
+  applied only in the next term, and its fence wait counts from then. One trace shows it: commit 521, gather 4,400 and
+  seal 57 ms. The run of 5.9 s above had 745, 4,420 and 92. Counting from the entry's arrival would save that, since the
+  lease was asked for earlier still. It changes a rule of safety, so it needs `lease.pml` and a planted bug first.
+- **The replies.** All held receipts leave together, which took 0.3 to 1.2 s on four saturated cores. A temporary log of
+  the pacer showed the loop waiting for a core four times as long as it ran, and the stream unwritable for up to 0.45 s.
+  A reply that is over a second old also waits one round trip for the majority to confirm its token.
+
+Sending the accepted groups again whole was turned down on paper. It needs no new line, but a key that the log has
+forgotten would revoke a grant that has been given anew.

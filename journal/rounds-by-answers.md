@@ -31,16 +31,32 @@ These are from the simulator, which models no CPU, so they count packets and can
 A host that is always slow now waits for its own answer before its next feed, which cost its receipts 10 to 16 ms of 70. `PacketLimitTest` has 240 hosts and links of 40,000 packets a second. Its storm took 27 / 35 before and 26 / 35 after,
 and its slowest receipt behind a stalled path 71 and 66 ms.
 
+## Between machines
+The lead developer ran these on 56 machines at the peak, once each. The build also had the parents' summaries and the one loop, so no row isolates this change.
+
+| | 04dc6709's design | c4935c4b | the floor |
+| --- | --- | --- | --- |
+| 2,000 agents, p50 / p99 in ms | 257 / 845 | 166 / 443, and no link started over | 101 / 352 |
+| 10,000 agents | 3,800 / 5,200 | 9,200 / 11,100 | 354 / 661, on another set of machines |
+
+At 2,000, a beat that had meanwhile been lengthened to 28 ms waited in series with the rounds. The rounds are the better gate, since they delay no acceptance, so the beat is short again.
+
+At 10,000, every node's core was full. The nodes still read 164,000 single reports a second, which is 16 for each host, where the floor runs 4 rounds. By reading, the window for rounds fails there in two ways. Its patience follows a running median that climbs by only 3% a seal.
+And once every host is later than that, all count as silent, and no round waits for any. So a node with over 500 hosts now also keeps its rounds apart, by up to 140 ms at 2,500. **That is a price again, and it has not been run at scale.**
+It can go when a feeder sends one report for its hosts.
+
+New nodes served feeders and agents of 04dc6709, and new feeders served its agents, in one run each of 100 agents on four cores. Every receipt completed, and no guard stopped. The first of those had an election, and its old feeders then kept starting over.
+
 ## What I had wrong
 - **I first let no host wait for another,** which the second row shows. Then the figures from between machines came, and that is the opposite of what a starved fleet needs. A receipt waits for the last host anyway.
-  Now a few slow hosts delay nobody, and many slow all rounds, to 10 or 20 a second at the least.
+  Now a few slow hosts delay nobody, and many slow all rounds, to 7 to 20 a second.
 - **I let any report open a feeder's window,** so that the feeder need not read feeds. Each heartbeat then put one more feed in flight for good, and slow hosts got 290 packets in place of 87.
 - **A window for each host needs each host's distance,** and a follower times only a few hosts a second. One that has not been timed counts as being as far as the farthest.
 
 ## Slow hosts, and revokes that never completed
 One run of 04dc6709, with 2,000 agents on twelve saturated threads, left 9,638 of 100,000 revokes without a receipt. **The cause is not known.** The benchmark threw failures away, and now lists them, with the revokes that were never accepted.
 
-On four cores, with three nodes, 200 guards and 10,000 revokes a second, I stopped the agent for 3, 6 and 8 s, and the leader for 0.6 s meanwhile. Up to 55,000 revokes were open. Every one completed, on 04dc6709 too, and with only the agent stopped no acceptance took over 182 ms.
+On four cores, with three nodes, 200 guards and 10,000 revokes a second, I stopped the agent for 3, 6 and 8 s, and the leader for 0.6 s meanwhile. Up to 55,000 revokes were open. Every one completed, on 04dc6709 too, which had only the longest of these stops. With only the agent stopped, on 33add5af, no acceptance took over 182 ms.
 These are the leads:
 
 - The figure is about the backlog at that run's median of 1,089 ms. So it may be whatever was open when the load ended.

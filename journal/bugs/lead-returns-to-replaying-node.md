@@ -47,3 +47,10 @@ repeated at the peak with cores to spare.
 
 Two things may still cost time there. A replaying node tells agents that it is in touch, so a new host of its site may
 load a table from it and then leave. And its [rehearsal](../ready-successor.md) begins 2,000 revokes after it is ready.
+
+## After the fix
+
+One drill cut the power of the leader's region for 8 s, with three nodes and 1,500 revokes a second on four saturated
+cores. Acceptance stalled for 0.54 s, the slowest receipt took 4.8 s, and no work was lost. During the return no receipt
+took over 0.8 s. The lead went back 18 s after the node's gate had opened, and receipts then took up to 1.04 s for two
+seconds. That node had only the quick compiler, and so had not rehearsed.

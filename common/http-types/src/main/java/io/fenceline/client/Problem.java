@@ -82,4 +82,9 @@ public record Problem(
   public boolean is(Kind kind) {
     return type.equals(kind.type());
   }
+
+  /** Whether the log lacks room that no short wait brings back, as on its disks. */
+  public boolean lacksRoom() {
+    return is(Kind.OVERLOADED) && retryAfterMillis == null;
+  }
 }

@@ -561,7 +561,8 @@ final class Reconciler {
           if (failure.problem().is(Problem.Kind.EPOCH_MISMATCH)) {
             again.add(target.patient());
           } else if (failure.problem().is(Problem.Kind.INVALID)
-              || failure.problem().is(Problem.Kind.HELD)) {
+              || failure.problem().is(Problem.Kind.HELD)
+              || failure.problem().lacksRoom()) {
             String why = "the grant failed: " + failure.getMessage();
             Target awaited = failure.problem().is(Problem.Kind.HELD) ? target : null;
             outcome.unmet(

@@ -6,6 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -31,7 +32,9 @@ public final class DatabaseErasure {
       """
       SELECT coalesce(shown, stored)::text, coalesce(fenceline_guard.is_purged_by_default(stored, shown)
         AND fenceline_guard.fault(stored) IS NULL AND fenceline_guard.gets_every_row(current_user, stored, '{r}'), false)
-      FROM fenceline_guard.tables WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = stored) ORDER BY 1
+      FROM fenceline_guard.tables t WHERE NOT EXISTS (
+        SELECT FROM pg_inherits JOIN fenceline_guard.tables p ON p.stored = inhparent WHERE inhrelid = t.stored)
+      ORDER BY 1
       """;
 
   private static final int MAX_TICKETS = 100_000;
@@ -145,7 +148,20 @@ public final class DatabaseErasure {
         }
         known &= row.stream().noneMatch(guard::isForeign);
       }
-      unjudged += known && guard.position() >= through ? 0 : 1;
+      unjudged +=
+          known && row.stream().allMatch(this::hasVerdict) && guard.position() >= through ? 0 : 1;
+    }
+
+    /** A damaged cell is not found to be revoked either. */
+    private boolean hasVerdict(Ticket ticket) {
+      try {
+        guard.check(List.of(ticket));
+        return true;
+      } catch (Refused why) {
+        return why.ticket() != null;
+      } catch (IllegalArgumentException foreignByNow) {
+        return false;
+      }
     }
   }
 }

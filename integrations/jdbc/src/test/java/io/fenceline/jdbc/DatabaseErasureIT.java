@@ -80,6 +80,17 @@ class DatabaseErasureIT extends Patients {
     assertThat(count("t_stored")).isOne();
   }
 
+  @Test
+  void soIsOneThatHasBeenPutUnderAnUnprotectedParent() throws Exception {
+    create(TABLE + "INSERT INTO t VALUES (1, $BOB)", "t");
+    var erasure = new DatabaseErasure(own, direct("&options=-cfenceline.purge="));
+    assertThat(erasure.erase(own.position())).isEqualTo(new Left(0, ""));
+
+    postgres.execute("CREATE TABLE s.parent (id int); ALTER TABLE s.t_stored INHERIT s.parent");
+
+    assertThat(erasure.erase(own.position()).exceptions()).isEqualTo("the table t is not purged");
+  }
+
   /** The default purger may have a row locked for a moment, which then counts as kept too. */
   private void awaitLeftovers(Left expected) {
     await().atMost(Duration.ofMinutes(2)).until(() -> erase(own.position()), expected::equals);

@@ -184,13 +184,17 @@ final class Grants {
     return next.epoch() <= state.epoch() + 1 && give(row, next);
   }
 
-  /** Stores the row with its ticket. A hold or a bar fails no request, which may withdraw too. */
+  /**
+   * Stores the row with its ticket. A hold, a bar or a full log fails no request, which may
+   * withdraw too.
+   */
   private boolean give(GrantEntity row, GrantState state) {
     Grant grant = new Grant(row.target(), state.epoch());
     if (state.ticket() == null || isHeldAs(state, Hold.UNCONFIRMED)) {
       UnconfirmedGrants.expect(session, row.userId, grant);
     }
-    row.ticket = await(Outbox.unless(Problem.Kind.HELD, fenceline.grant(grant))).orElse(null);
+    Predicate<Problem> lasting = why -> why.is(Problem.Kind.HELD) || why.lacksRoom();
+    row.ticket = await(Outbox.unless(lasting, fenceline.grant(grant))).orElse(null);
     if (row.ticket != null) {
       entities.persist(row);
       lost.forget(row);

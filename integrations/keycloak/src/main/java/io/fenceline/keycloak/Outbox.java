@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jboss.logging.Logger;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.KeycloakSession;
@@ -51,11 +52,16 @@ final class Outbox {
   /** Empty if the log refuses the call in that way. */
   static <T> CompletableFuture<Optional<T>> unless(
       Problem.Kind refused, CompletableFuture<T> step) {
+    return unless(problem -> problem.is(refused), step);
+  }
+
+  static <T> CompletableFuture<Optional<T>> unless(
+      Predicate<Problem> refused, CompletableFuture<T> step) {
     return step.handle((done, failure) -> {
       try {
         return Optional.of(FencelineClient.await(step));
       } catch (FencelineException refusal) {
-        if (refusal.problem().is(refused)) {
+        if (refused.test(refusal.problem())) {
           return Optional.empty();
         }
         throw refusal;

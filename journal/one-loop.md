@@ -138,3 +138,15 @@ Pausing on the loop itself, and going on later, would be exact. But `leading`, s
 - **A borrower was not one of the product's own threads,** so a guard in the same JVM as an embedded log would have judged its writes as the application's. Reading `OwnThreads` showed that.
 - **The library's timer for reads** ticked 100 times a second on every node that had ever confirmed one. The counts showed it, and reads now have a timeout of their own.
 - **The first counts were worthless.** Five nodes and a fleet filled the four cores at hand at 100 revokes a second, and a saturated thread does not sleep.
+
+## A shorter beat
+The beat's limit was cut from 50 to 15 µs a host, so that commits overlap the gathering. [The patch](short-beat.patch) ran in turns with 200 agents on a quiet machine.
+
+| | p50 / p99 in three runs | the log's cores | agents' cores | packets a second |
+| --- | --- | --- | --- | --- |
+| 50 µs | 15.8 / 25.5; 17.5 / 28.6; 25.7 / 110, with 3.6 cores stolen | 4.3 to 5.3 | 1.8 to 2.0 | 54,000 to 66,000 |
+| 15 µs | 12.6 / 23.5; 14.6 / 26.4; 13.6 / 25.7 | 7.2 to 7.8 | 3.3 to 3.6 | 141,000 to 146,000 |
+
+It buys 3 ms for 70% more CPU and twice the packets, which is where the earlier code stood. So the loop's saving of CPU came from fewer rounds, and not from
+cheaper ones. It lost, since packets are what lengthens the tail between machines, and neither setting comes near half of etcd's time. A round costs about 6 ms here
+against the prototype's 1.5, and only making it cheaper can gain both.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.agent.DrainRequest;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -44,7 +45,9 @@ class NoticeWatcherTest {
 
   @BeforeEach
   void startMock() throws IOException {
-    mock = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    mock =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     mock.createContext("/", this::answer);
     mock.start();
     Files.createFile(directory.resolve("agent.lock"));

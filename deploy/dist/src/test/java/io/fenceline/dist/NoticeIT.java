@@ -12,6 +12,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -35,7 +36,9 @@ class NoticeIT extends OnLocalCluster {
   void aHostLeavesOnNoticeAndReturnsUnlessAnOperatorHasDrainedIt() throws Exception {
     Ticket ticket =
         Ticket.parse(FencelineClient.await(client.grant(Grant.of("ada", "sleep", "labs"))));
-    var mock = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var mock =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
     mock.createContext("/", this::answer);
     mock.start();
     String address = "--notice-address http://127.0.0.1:" + mock.getAddress().getPort();

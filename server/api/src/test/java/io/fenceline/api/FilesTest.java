@@ -125,6 +125,8 @@ class FilesTest {
     assertThatThrownBy(() -> tokens.check(other.profile().token()))
         .hasMessageContaining("another cluster");
     assertThatThrownBy(() -> tokens.check("flt3" + token.text().substring(4)))
+        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> tokens.check("flt4" + token.text().substring(4)))
         .hasMessageContaining("version 1");
     assertThatThrownBy(() -> files.issueToken("a~admin", Set.of(Role.GRANT)))
         .hasMessageContaining("name");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.collect.Iterables;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.FromAgent;
@@ -109,6 +110,19 @@ class SummariesTest extends OnOneNode {
     assertThat(summary().getAcknowledgedThrough()).isEqualTo(position);
     assertThat(summary().getExceptedList()).containsExactly(0);
     assertThat(passedWhole()).map(Report::getThrough).containsExactly(position);
+  }
+
+  /** The leader calls the roll 700 ms after it has applied a revoke, by its own clock. */
+  @Test
+  @KnownBug(name = "roll-call-blames-frozen-hosts-neighbours", failsWith = "the others' answers")
+  void evenIfThisNodeLagsByAQuarterOfASecond() {
+    long position = applyRevoke();
+    answerButForOne(position);
+    report(fleet.getFirst(), clean(position).setAcknowledgedThrough(0));
+
+    node.pass(700 - 250);
+
+    assertThat(summary().getAcknowledgedThrough()).as("the others' answers").isEqualTo(position);
   }
 
   @Test

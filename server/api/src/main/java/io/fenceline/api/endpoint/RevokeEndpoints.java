@@ -229,9 +229,11 @@ public record RevokeEndpoints(
 
   private Future<Receipt> receipt(ApiCall call, Answer answer, boolean complete) {
     long id = answer.getFirstPosition();
-    if (complete && !answer.getRepeated()) {
-      // A receipt that has just completed is still in memory.
-      return Future.succeededFuture(receipts.history().complete(List.of(id)).getFirst());
+    // A receipt that has just completed is still in memory, unless a snapshot has been loaded.
+    List<Receipt> atHand =
+        complete && !answer.getRepeated() ? receipts.history().complete(List.of(id)) : List.of();
+    if (!atHand.isEmpty()) {
+      return Future.succeededFuture(atHand.getFirst());
     }
     String lag = "the revoke was accepted, but this node lags; ask for receipt " + id;
     return receipts

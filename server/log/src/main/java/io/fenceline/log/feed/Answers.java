@@ -39,9 +39,15 @@ final class Answers {
     }
   }
 
-  /** A subscriber has been sent the newest round, and counts as silent after so long. */
+  /**
+   * A subscriber has been sent the newest round, and counts as silent after so long. A feed of new
+   * grants alone moves no position, and so adds nothing to wait for.
+   */
   void await(Subscriber subscriber, long waitNanos, long nowNanos) {
-    if (!rounds.isEmpty() && !subscriber.silent) {
+    if (!rounds.isEmpty()
+        && !subscriber.silent
+        && subscriber.awaitedThrough != subscriber.position()) {
+      subscriber.awaitedThrough = subscriber.position();
       Round newest = rounds.getLast();
       newest.awaited.add(subscriber);
       newest.silentAtNanos = nowNanos + Math.max(waitNanos, newest.silentAtNanos - nowNanos);

@@ -40,6 +40,9 @@ final class Subscriber {
   /** The position that its agent has last shown on this link. It only paces the feed. */
   long reportedThrough;
 
+  /** The position that it had been sent when a round last began to await it. */
+  long awaitedThrough = -1;
+
   /** The link's shortest recent round trip, or {@code Long.MAX_VALUE} before the first. */
   long roundTripNanos = Long.MAX_VALUE;
 

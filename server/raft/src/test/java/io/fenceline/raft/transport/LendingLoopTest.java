@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.OwnThreads;
+import io.fenceline.harness.FreePorts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -42,7 +43,8 @@ class LendingLoopTest {
   @Test
   void borrowersAndHandlersNeverOverlapAndEachThreadKeepsItsOrder() throws Exception {
     int each = 20_000;
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket server =
+        new ServerSocket(FreePorts.one(), 1, InetAddress.getLoopbackAddress())) {
       Channel channel = connect(server);
       try (Socket other = server.accept()) {
         List<Thread> writers = new ArrayList<>();
@@ -65,7 +67,8 @@ class LendingLoopTest {
   @Test
   void whatTheSocketCannotTakeAtOnceLeavesWithNoFurtherCall() throws Exception {
     byte[] large = new byte[32 << 20];
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket server =
+        new ServerSocket(FreePorts.one(), 1, InetAddress.getLoopbackAddress())) {
       Channel channel = connect(server);
       try (Socket other = server.accept()) {
         borrow(() -> channel.writeAndFlush(Unpooled.wrappedBuffer(large)));

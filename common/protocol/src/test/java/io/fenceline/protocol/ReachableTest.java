@@ -1,13 +1,17 @@
-package io.fenceline.base;
+package io.fenceline.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.Reachable;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
 
+/** It is not beside its class, since the harness depends on that module. */
 @SuppressWarnings("AddressSelection") // They are numbers.
 class ReachableTest {
   private final InetAddress one = InetAddress.getByName("127.0.0.1");
@@ -18,14 +22,14 @@ class ReachableTest {
 
   @Test
   void anAddressThatRefusesIsPassedOver() throws IOException {
-    try (ServerSocket node = new ServerSocket(0, 5, two)) {
+    try (ServerSocket node = new ServerSocket(FreePorts.one(), 5, two)) {
       assertThat(Reachable.among(both, node.getLocalPort()).getAddress()).isEqualTo(two);
     }
   }
 
   @Test
   void soIsOneThatIsSilent() throws IOException {
-    try (ServerSocket node = new ServerSocket(0, 5, two);
+    try (ServerSocket node = new ServerSocket(FreePorts.one(), 5, two);
         ServerSocket silent = new ServerSocket(node.getLocalPort(), 1, one);
         Socket first = new Socket(one, silent.getLocalPort());
         Socket second = new Socket(one, silent.getLocalPort())) {
@@ -38,7 +42,7 @@ class ReachableTest {
   @Test
   void ifNoneAcceptsTheFirstIsLeftToFail() throws IOException {
     try (Socket deaf = new Socket()) {
-      deaf.bind(null);
+      deaf.bind(new InetSocketAddress(FreePorts.one()));
 
       assertThat(Reachable.among(both, deaf.getLocalPort()).getAddress()).isEqualTo(one);
     }

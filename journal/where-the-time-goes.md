@@ -59,3 +59,56 @@ less: fewer rounds, fewer packets in each, and a cheaper agent. The floor makes 
 **At 10,000 hosts the product failed.** Receipts took 3,819 / 5,209 ms against the floor's 354 / 661, guards were stopped 6,304 times, and the
 leader changed. Half of the hosts had stopped after 100 ms and 90% after 244, but every receipt waited for some lease to run out. The leader's core
 ran for 90% of the time, on 236,000 reports and 39,000 renewals a second. The hosts' machines were 21% idle, and a thread of theirs was saturated.
+
+## After the summaries, the fixed parents, the rounds and the loop (3569d968)
+A further set of such machines ran the new code, the floor and 1a67c1f5 in turns, three times. No receipt was missing or of the wrong size.
+
+| 2,000 hosts at the peak | first turn | second | third |
+| --- | --- | --- | --- |
+| **A complete receipt** | **195 / 398** | **185 / 787** | **160 / 533** |
+| The floor | 80 / 151 | 105 / 228 | 83 / 163 |
+| The earlier code | 248 / 1,378 | 303 / 771 | 251 / 598 |
+| Intake | 7 / 37 | 8 / 33 | 8 / 26 |
+| Commit | 10 / 74 | 9 / 105 | 5 / 75 |
+| Gathering, until half of the hosts had stopped | 82 / 156 | 92 / 170 | 82 / 153 |
+| Until 90% had | 135 / 255 | 132 / 239 | 112 / 199 |
+| Until the last one had | 174 / 377 | 186 / 2,432 | 157 / 1,434 |
+| **The long tail;** the earlier code's | **39;** 275 | **55;** 247 | **45;** 156 |
+| Seal | 9 / 62 | 7 / 85 | 6 / 69 |
+| Reply | 1 / 15 | 1 / 310 | 1 / 54 |
+| Times that a guard was stopped, with the warm-up; under the earlier code | 0; 36 | 48; 21 | 29; 1 |
+
+The median fell by a fifth to two fifths, and is still **1.8 to 2.5 times the floor's,** against a target of 1.2. The p99 was better in two turns and the
+same in one. Guards were still stopped in two runs, no less often than before. The rows for half and 90% cannot be compared with the earlier ones, since
+the leader now sees a feeder's hosts only as far as their slowest. For the same reason the long tail reads shorter than it is.
+
+| Share of the machines' time | computing | kernel | on disk | stolen; at the worst | idle | cores; the earlier code's | packets a second; the earlier code's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Log nodes | 18% | 13 to 14% | 2% | 7 to 10%; 21% | 55 to 60% | 8.6 to 9.0; 9.4 to 9.6 | 88,000 to 95,000; 100,000 to 109,000 |
+| Feeders | 8 to 9% | 22 to 23% | 0 | 13 to 19%; 54% | 50 to 55% | 4.5; 6.2 to 6.8 | 440,000 to 460,000; 780,000 to 840,000 |
+| Hosts | 11% | 14% | 0 | 12 to 17%; 66% | 58 to 63% | 24 to 26; 35 | 310,000 to 340,000; 600,000 to 660,000 |
+
+Handshakes fell from about 4,000 a second to none. The leader gets about 3,400 messages a second, where it got 150,000 reports. The followers still read
+73,000 to 82,000. The last hosts were again those of a machine that lost 60 to 66% of its time.
+
+An earlier build (c4935c4b), with a beat of 28 ms, took 166 / 443 in one run beside the floor's 101 / 352. Its log used 7.4 cores, and its acceptance took 33 ms.
+
+**At 10,000 hosts the new code is worse than the old.** It ran once, as the old had on other machines.
+
+| 10,000 hosts at the peak | 1a67c1f5 | c4935c4b | 3569d968 |
+| --- | --- | --- | --- |
+| Acceptance | 45 / 296 | 5,142 / 6,015 | 5,499 / 7,420 |
+| A complete receipt | 3,819 / 5,209 | 9,219 / 11,090 | 8,791 / 12,314 |
+| Of 200,000 revokes, refused by the client at its limit of 60,000 that await acceptance | 0 | 717 | 15,600 |
+| Times that a guard was stopped | 6,304 | 2,597 | 2,705 |
+| The busiest node's core ran for | 90% | 93% | 97% |
+
+The floor took 342 / 593. Sharing the loop's time equally, reading feeders' links off it, and keeping rounds 140 ms apart were all meant to mend this, and did not.
+The commit still takes 176 ms. The five cores together use 4.2 CPUs, on 113,000 reports and 39,000 renewals a second, which is 28 µs for each if nothing else counted.
+I have no profile of them. The client's refusals would also explain the 9,638 revokes that once never completed on one machine, but that run has not been repeated.
+
+## What stands in the way
+1. **A node still works for each host.** A feeder passes on every report, so a node's core reads, stores and merges it. The floor's feeders merge, and its five nodes
+   use 0.3 cores at either size. This is the whole failure at 10,000 hosts, and it needs a new version of the link.
+2. **An agent costs five times the floor's host.** Its thread wakes 43 times a second, for 250 µs each time. That load is what gets the worst machines cut.
+3. **A round takes about twice as long as the floor's,** since each waits for nearly all hosts, and a revoke waits for the round before its own.

@@ -85,3 +85,8 @@ What is left is narrow. The request that does the harm is a real revoke of the a
 also purge that patient's data for it. The fault is that an operator who meant a repeat had no way to say so after the
 opening. `recover apply --app NAME` is that way: it ends only the app's recovered grants, at any time.
 `LateEvidenceIT.anAppsRevokeIsRepeatedAfterTheOpeningWithoutOvertakingTheGap` runs it.
+
+## Why hosts' knowing the recovered count would not help
+That design was not built either. An operator who means a repeat and one who means a new revoke send the same request to the same state. The first needs the
+gap's ticket kept, and the second needs its data purged. Whatever hosts know, one of them gets the wrong verdict, and keeping it would leave revoked data
+unpurged. Only a refusal could ask which is meant, and a breached app's revoke must not be refused. Nobody else has tried to break this argument yet.

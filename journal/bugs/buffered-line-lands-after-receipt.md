@@ -23,3 +23,6 @@ write to a file, with a line's permit, so the gate's usual flush covers it. No h
 
 ## Cost
 Under a ticket, each write to such a buffer is a system call. That was not timed.
+
+## A lead that was not followed
+By the tester's reading, a guard that closes does not wait for an appender that has taken no line in the last 200 ms. A short job's only line could then be withheld.

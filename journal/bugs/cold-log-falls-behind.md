@@ -1,0 +1,30 @@
+# Open: a cold log on saturated cores falls behind for longer than it did
+
+## How it showed
+The black box's short run failed in CI. Its judge found no violation, but its doctor had no dated grant to plant a fault in. That run starts its load on a
+cluster that is seconds old, while a dozen other JVMs start on the same ten cores. None of the 60 dated grants of the first 6 s was answered within the
+recorder's 2 s. They did take effect, and those that I looked at ended on time.
+
+## It is a regression
+The run was cut off after its load, and two or three copies ran at once on ten cores each.
+
+| | dated grants that were answered, in each run |
+| --- | --- |
+| 33add5af | 26 of 60; 24 of 60; 49 of 54; 34 of 55; 21 of 60 |
+| 3569d968 | 0 of 60; 4 of 60; 27 of 60; 12 of 51; 0 of 60 |
+| With no rehearsal in the plain Java guards | 33 of 57; 0 of 60 |
+| With direct appends only while no other entry is open | 0 of 51; 0 of 51; 12 of 54 |
+| With no loop ever borrowed | 0 of 25; 0 of 25; 18 of 50 |
+| With both of those | 0 of 25; 0 of 51; 14 of 47 |
+
+The earlier code answers lookups in time again after 3 s or less. The new code either does the same or needs 7 s and more.
+
+## What is known of the cause
+It has not been found. My three guesses are the table's last rows, and none of them ended it. In one look, the log's threads waited for a core three to four
+times as long as they ran, and the API's loops took 1.2 cores against 0.6. The recorder drops each connection whose call times out, so once calls take 2 s every
+further one costs a TLS handshake, which would explain two such distinct outcomes. What tips it over more often is open. The next step is to bisect the
+commits between those two with this run, and to run them with nothing beside them.
+
+## The test
+The plan now also makes dated grants after the load, and keeps the first 60. No promise covers the speed of a cold log, and the doctor needs only one such
+grant. But the run no longer notices this slowness, so it is a known issue, with no test yet.

@@ -26,5 +26,9 @@ further one costs a TLS handshake, which would explain two such distinct outcome
 commits between those two with this run, and to run them with nothing beside them.
 
 ## The test
-The plan now also makes dated grants after the load, and keeps the first 60. No promise covers the speed of a cold log, and the doctor needs only one such
-grant. But the run no longer notices this slowness, so it is a known issue, with no test yet.
+My first mend added dated grants after the load. A checker, a model, rejected that: it changed a failed test's workload, could leave ends under load untested, and
+loosened the promise `recovers`. It was taken back, so the plan, the recorder and the judge are as they were.
+
+The fault of the test was the doctor's. The judge also judges a dated grant whose caller got no answer, but the doctor could plant only in an answered one. It now plants the
+same five faults in any grant that was revoked at its end. On the record that failed in CI it catches them all. Its crash was the only thing that noticed this slowness, so
+that is a known issue with no test. The checker has not seen this second mend.

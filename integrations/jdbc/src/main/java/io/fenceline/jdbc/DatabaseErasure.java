@@ -152,13 +152,13 @@ public final class DatabaseErasure {
           known && row.stream().allMatch(this::hasVerdict) && guard.position() >= through ? 0 : 1;
     }
 
-    /** A damaged cell is not found to be revoked either. */
+    /** A damaged cell is not found to be revoked, and may show that once it has been rebuilt. */
     private boolean hasVerdict(Ticket ticket) {
       try {
         guard.check(List.of(ticket));
         return true;
       } catch (Refused why) {
-        return why.ticket() != null;
+        return why.isHeld();
       } catch (IllegalArgumentException foreignByNow) {
         return false;
       }

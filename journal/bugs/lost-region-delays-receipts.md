@@ -95,3 +95,13 @@ two cases for the node's side.
 
 Sending the accepted groups again whole was turned down on paper. It needs no new line, but a key that the log has
 forgotten would revoke a grant that has been given anew.
+
+## On 32 cores, in turns with 04dc6709
+`box-lost-site` ran three times on each. The machine was short of CPU in the first two turns. No run lost work or killed a component.
+
+| the slowest receipt, in ms | first turn | second | third |
+| --- | --- | --- | --- |
+| 04dc6709 | 5,841, and some revokes after the return never completed | 6,149 | 6,358 |
+| acb7185c | 5,208 | 5,273 | 4,996 |
+
+That meets the target of 5.5 s. In the ten seconds after the return, no receipt of the new code took over 0.7 s. The stall of acceptance was not read out.

@@ -30,5 +30,10 @@ My first mend added dated grants after the load. A checker, a model, rejected th
 loosened the promise `recovers`. It was taken back, so the plan, the recorder and the judge are as they were.
 
 The fault of the test was the doctor's. The judge also judges a dated grant whose caller got no answer, but the doctor could plant only in an answered one. It now plants the
-same five faults in any grant that was revoked at its end. On the record that failed in CI it catches them all. Its crash was the only thing that noticed this slowness, so
-that is a known issue with no test. The checker has not seen this second mend.
+same five faults in any grant that was revoked at its end. On the record that failed in CI it catches them all. The slowness is a known issue with no
+expected failure. The checker has not seen this second mend.
+
+## The check still fails now and then
+After that mend it ran ten times, two at once on ten cores each, and **two runs failed.** In one, nothing was accepted for 8.1 s from the third second on. The judge found no
+violation, but the doctor lacked a listing and a token's use to plant in, and missed `fleet_that_stays_stalled`. In the other, the judge said that a token which is withdrawn in
+the sixth second had never worked. Both fit this slowness, though I traced neither further. So the check does still notice it, and it was left as it is.

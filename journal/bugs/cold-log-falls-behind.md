@@ -31,9 +31,15 @@ loosened the promise `recovers`. It was taken back, so the plan, the recorder an
 
 The fault of the test was the doctor's. The judge also judges a dated grant whose caller got no answer, but the doctor could plant only in an answered one. It now plants the
 same five faults in any grant that was revoked at its end. On the record that failed in CI it catches them all. The slowness is a known issue with no
-expected failure. The checker has not seen this second mend.
+expected failure. A second checker, also a model, read this mend. One case could have been caught by another rule than its own, and now picks only a grant whose end
+was not moved. It also noted that a run with no answered dated grant now passes the rules on second requests and late work with nothing to judge. That needs a floor
+of coverage once the slowness is fixed.
 
 ## The check still fails now and then
 After that mend it ran ten times, two at once on ten cores each, and **two runs failed.** In one, nothing was accepted for 8.1 s from the third second on. The judge found no
 violation, but the doctor lacked a listing and a token's use to plant in, and missed `fleet_that_stays_stalled`. In the other, the judge said that a token which is withdrawn in
 the sixth second had never worked. Both fit this slowness, though I traced neither further. So the check does still notice it, and it was left as it is.
+
+An eleventh run failed too, with no acceptance for 7.6 s, and only by missing `fleet_that_stays_stalled`. That miss was the doctor's own fault. The case took away the
+effects after the load, but not those of a sweep, which the slow start had put off until the 14th second. It now takes both, and is caught on both records. Nobody else has
+checked that change, and the whole job has not run since.

@@ -64,6 +64,8 @@ def current_ticket_called_revoked(record: Record) -> None:
 def fleet_that_stays_stalled(record: Record) -> None:
     stalled = record.start["at"] + record.start["seconds"] * 1e6
     record.events["effect"] = [each for each in record.events["effect"] if each["at"] < stalled]
+    for sweep in record.events["sweep"]:
+        sweep["since"] = min(sweep["since"], stalled)
 
 
 @breaks("stopped")

@@ -8,7 +8,11 @@ from .planting import breaks, pick
 def ended(record: Record) -> Json:
     """A grant that was revoked at an end which was not moved. Its caller may have had no answer."""
     revoked = {key_of(record.receipts[i]["target"]) for i in record.by_end_date}
-    return pick(record, "dated", lambda each: key_of(each["asked"]) in revoked and len(record.ends(each)) == 1)
+    return pick(
+        record,
+        "dated",
+        lambda each: key_of(each["asked"]) in revoked and each.get("change", {}).get("kind", "later") == "later",
+    )
 
 
 @breaks("end-dates", needs="dated")

@@ -42,6 +42,11 @@ interface Call {
     return List.of();
   }
 
+  /** One call that does this one's work and then the other's, or null if there is none. */
+  default @Nullable Call with(Call next) {
+    return null;
+  }
+
   /** Whether each of its attempts goes on the call stream. */
   default boolean isAlwaysALine() {
     return false;

@@ -184,13 +184,7 @@ final class Lane {
     links.all().forEach(link -> link.tick(nowNanos, lateNanos, rate));
     links.refresh(nowNanos);
     links.all().forEach(link -> link.seekAnotherNode(stalled && !links.hasHealthyNode(), nowNanos));
-    List<NodeLink> left = links.all().stream().filter(links::shouldLeave).toList();
-    if (nowNanos - sweptNanos >= MILLISECONDS.toNanos(ClientTimings.SWEEP)
-        || !wereLeft.containsAll(left)) {
-      sweptNanos = nowNanos;
-      sweep(nowNanos);
-    }
-    wereLeft = left;
+    sweepIfDue(nowNanos);
     pump();
     long tickMillis =
         rate == NodeLink.ProbeRate.SEARCHING ? ClientTimings.SEARCH_TICK : ClientTimings.TICK;
@@ -209,6 +203,17 @@ final class Lane {
             || nowNanos - leaderSeenNanos > MILLISECONDS.toNanos(ClientTimings.SEARCH)
         ? NodeLink.ProbeRate.STALLED
         : NodeLink.ProbeRate.SEARCHING;
+  }
+
+  /** Call it before sending, or later calls fill a new leader's window ahead of those that move. */
+  private void sweepIfDue(long nowNanos) {
+    List<NodeLink> left = links.all().stream().filter(links::shouldLeave).toList();
+    if (nowNanos - sweptNanos >= MILLISECONDS.toNanos(ClientTimings.SWEEP)
+        || !wereLeft.containsAll(left)) {
+      sweptNanos = nowNanos;
+      sweep(nowNanos);
+    }
+    wereLeft = left;
   }
 
   private void sweep(long nowNanos) {
@@ -257,6 +262,7 @@ final class Lane {
       awaitingLeader.clear();
     }
     hadLeader = hasLeader;
+    sweepIfDue(loop.nanoTime());
     pump();
   }
 
@@ -317,7 +323,7 @@ final class Lane {
         if (queue.element().call.finished()) {
           queue.remove();
         } else if (link != null && link.hasRoom(window, queue.element().call.isAlwaysALine())) {
-          send(queue.remove(), link);
+          send(takeJoined(queue, link), link);
           budget--;
         } else {
           break;
@@ -325,6 +331,37 @@ final class Lane {
       }
     }
     return budget;
+  }
+
+  /**
+   * Takes a queue's first call, joined with as many of the next as fit. Their deadlines are at most
+   * a sweep apart, and the latest counts.
+   */
+  private Open takeJoined(Queue<Open> queue, NodeLink link) {
+    Open first = queue.remove();
+    Open last = first;
+    Call joined = first.call;
+    while (!queue.isEmpty() && !first.attempts.contains(link)) {
+      Open next = queue.element();
+      boolean near =
+          next.deadlineNanos - first.deadlineNanos <= MILLISECONDS.toNanos(ClientTimings.SWEEP);
+      Call both = near && !next.attempts.contains(link) ? joined.with(next.call) : null;
+      if (both == null) {
+        break;
+      }
+      joined = both;
+      last = queue.remove();
+      forget(last);
+    }
+    if (last.equals(first)) {
+      return first;
+    }
+    Open entry = track(joined, first.route, last.deadlineNanos);
+    forget(first);
+    if (closed) {
+      close();
+    }
+    return entry;
   }
 
   private void pumpSoon() {

@@ -21,7 +21,7 @@ final class RevokeGatherer {
   private static final long CLOSE_TOGETHER_NANOS = 300_000;
   private static final long REST_MILLIS = 1;
 
-  /** Revokes that come one by one in an outage would otherwise leave it as so many calls. */
+  /** Revokes that come one by one in an outage would otherwise use up the lane's capacity. */
   private static final long BACKED_UP_REST_MILLIS = 100;
 
   /**

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,14 @@ final class RevokeGroupCall implements Call {
   private static final int REVOKES_PER_CALL = 4;
 
   private final List<SingleRevoke> revokes;
-  private final Exchange whole;
+  private final int bodyBytes;
 
-  private RevokeGroupCall(List<SingleRevoke> revokes, Exchange whole) {
+  /** Groups are joined one by one, so only the last of those is encoded. */
+  private final Supplier<Exchange> whole;
+
+  private RevokeGroupCall(List<SingleRevoke> revokes, int bodyBytes, Supplier<Exchange> whole) {
     this.revokes = revokes;
+    this.bodyBytes = bodyBytes;
     this.whole = whole;
   }
 
@@ -33,11 +38,10 @@ final class RevokeGroupCall implements Call {
     if (revokes.isEmpty()) {
       return;
     }
-    Exchange exchange =
-        Exchange.post("/v1/calls", Bodies.group(revokes))
-            .asLine(ApiProtocol.CALL_REVOKES, 1 + (revokes.size() - 1) / REVOKES_PER_CALL);
+    Exchange exchange = encode(revokes);
     if (exchange.line() != null) {
-      lane.submit(new RevokeGroupCall(revokes, exchange), Route.HEALTHY);
+      lane.submit(
+          new RevokeGroupCall(revokes, exchange.body().length(), () -> exchange), Route.HEALTHY);
     } else if (revokes.size() == 1) {
       lane.submit(revokes.get(0).alone(), Route.HEALTHY);
     } else {
@@ -46,9 +50,30 @@ final class RevokeGroupCall implements Call {
     }
   }
 
+  private static Exchange encode(List<SingleRevoke> revokes) {
+    return Exchange.post("/v1/calls", Bodies.group(revokes))
+        .asLine(ApiProtocol.CALL_REVOKES, 1 + (revokes.size() - 1) / REVOKES_PER_CALL);
+  }
+
   @Override
   public Attempt next() {
-    return new Attempt(whole, new Reader(revokes));
+    return new Attempt(whole.get(), new Reader(revokes));
+  }
+
+  /** Revokes that come one by one in an outage would otherwise leave it as so many calls. */
+  @Override
+  public @Nullable Call with(Call next) {
+    if (next instanceof RevokeGroupCall other
+        && revokes.size() + other.revokes.size() <= ApiProtocol.MAX_GROUP
+        && bodyBytes + other.bodyBytes <= ApiProtocol.MAX_SMALL_BODY_BYTES
+        && !isAccepted()
+        && !other.isAccepted()
+        && !other.finished()) {
+      List<SingleRevoke> both = new ArrayList<>(revokes);
+      both.addAll(other.revokes);
+      return new RevokeGroupCall(both, bodyBytes + other.bodyBytes, () -> encode(both));
+    }
+    return null;
   }
 
   /** One bad revoke must not fail its neighbours, and accepted ones only wait again. */
@@ -145,7 +170,7 @@ final class RevokeGroupCall implements Call {
 
   @Override
   public int bodyBytes() {
-    return whole.body().length();
+    return bodyBytes;
   }
 
   @Override

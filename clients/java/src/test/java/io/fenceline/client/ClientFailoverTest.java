@@ -251,7 +251,7 @@ class ClientFailoverTest {
       n2.requests.get(i).answer(7);
       time.pass(20);
     }
-    assertThat(n2.requests).hasSize(2 * WINDOW + 3);
+    assertThat(n2.requests).hasSize(WINDOW + 2);
     assertThat(n2.last().exchange.body().toString()).contains("key-" + (2 * WINDOW + 59));
   }
 

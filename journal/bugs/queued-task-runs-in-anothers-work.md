@@ -1,4 +1,4 @@
-# Open in part: a queued task runs in another request's work
+# A queued task runs in another request's work
 
 ## Who found it
 A model tester.
@@ -54,3 +54,12 @@ been the expected failure, and passes in and outside an effect. The cost is one 
 
 A library's stage is left, such as one that Micrometer's `Observation.wrap` has made: `norDoesOneThatALibraryHasWrapped`. To link it, the guard
 would have to wrap every stage that any library adds inside a work, those of shared clients too. That has not been tried.
+
+## A library's stage
+Every stage that is added inside a work now has the link, whoever's code it is. A library's is still not followed: it brings no tickets to a thread
+of its own, as of a shared client, and there it only runs. The link acts only if the stage finds its thread in another work or under another's permit.
+It then leaves that work for its giver's, or else counts as a visitor, whose rows must state their tickets. No value of such a stage counts as its
+own work's, since a library may hand out anyone's. `norDoesOneThatALibraryHasWrapped` was the expected failure.
+
+The cost is three small objects for each library's stage in a work, which was not timed. A stage whose object is of two functional types is still not
+wrapped, since nothing says which of them the caller needs.

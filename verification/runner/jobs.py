@@ -22,8 +22,8 @@ FULL_WIDTH = [
 TIME_LIMIT = ["timeout", "--foreground", "-k", "10", "600"]
 # A JVM that runs out of time first prints what its threads are doing.
 DUMP_THREADS = ["timeout", "--foreground", "--preserve-status", "-s", "QUIT", "-k", "11", "598"]
-# It adopts the servers that a job detaches, so that their CPU time counts as the job's. It also ends
-# the job's group if the runner is gone, since a job has no terminal to be interrupted from.
+# It adopts the servers that a job detaches, so that their CPU time counts as the job's. It also
+# ends the job's group if the runner is gone, since a job has no terminal to be interrupted from.
 ADOPT = ["tini", "-s", "-g", "-p", "SIGTERM", "--"]
 OWN_NETWORK = str(Path(__file__).resolve().with_name("own-network"))
 # These run Maven or npm.

@@ -5,6 +5,7 @@ import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.TaskGiver;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.guard.spi.TaskOwner.Task;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Ties a task to the work that gave it, wherever it comes to run. It is made at the hand-off. */
@@ -92,6 +93,13 @@ public final class GiverLink {
         Permit.Scope work = giver.takeThread(bare)) {
       return task.run();
     }
+  }
+
+  /** As {@link #run} on a thread that is in other work. Anywhere else it only runs the task. */
+  public @Nullable Object runApart(boolean isGivenValue, Supplier<@Nullable Object> task) {
+    return giver == null || giver.hasThread()
+        ? task.get()
+        : this.<@Nullable Object, RuntimeException>run(isGivenValue, task::get);
   }
 
   /** Runs the task where it is, and tells its giver of its effects. */

@@ -226,7 +226,7 @@ record HookPoint(
               .onEnter(Operand.ARGUMENT, TaskHooks::submitting),
           // Guava's, by the end of its name, since many libraries carry a renamed copy.
           tasks("/util/concurrent/TrustedListenableFutureTask", "create"),
-          STAGES.onEnter(Operand.ARGUMENT, TaskHooks::makingFuture),
+          STAGES.onEnter(Operand.ARGUMENT, TaskHooks::addingStage),
           STAGES.onEnter(Operand.EXECUTOR, TaskHooks::staging),
           tasks("com/google/common/util/concurrent/SequentialExecutor", "execute"),
           at(

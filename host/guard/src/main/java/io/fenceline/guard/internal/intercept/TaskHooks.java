@@ -133,6 +133,18 @@ final class TaskHooks {
     return carried;
   }
 
+  static @Nullable Object addingStage(@Nullable Object source, @Nullable Object code) {
+    Object carried = makingFuture(source, code);
+    return carried == null ? null : keptApart(carried);
+  }
+
+  /** A library's stage is not followed, but whoever sets it off must not lend it their work. */
+  private static Object keptApart(Object code) {
+    return TaskOwner.of(Permit.current()) == null || isPlumbing(classOf(code))
+        ? code
+        : TaskWrapper.apart(code);
+  }
+
   static void madeFuture(@Nullable Object made) {
     TaskOwner owner = MAKING.get();
     if (owner != null) {
@@ -220,9 +232,10 @@ final class TaskHooks {
     if (handler != null && isOwnFunction(handler)) {
       return TaskWrapper.awaited(handler, source);
     }
-    return handler != null && isFollowed(handler)
-        ? TaskWrapper.ofHandler(handler, source)
-        : handler;
+    if (handler == null) {
+      return null;
+    }
+    return isFollowed(handler) ? TaskWrapper.ofHandler(handler, source) : keptApart(handler);
   }
 
   static boolean isHandedOff(Object task) {

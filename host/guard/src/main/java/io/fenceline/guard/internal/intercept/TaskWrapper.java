@@ -268,14 +268,24 @@ final class TaskWrapper {
         };
   }
 
-  /** A {@code BiFunction} or a {@code BiConsumer}. */
+  /** For a stage that brings no tickets to its thread. See {@link GiverLink#runApart}. */
+  static Object apart(Object code) {
+    if (isAmbiguous(code)) {
+      return code;
+    }
+    var link = new GiverLink(Permit.current());
+    return around(
+        code, own -> (a, b) -> link.runApart(a != null || b != null, () -> own.call(a, b)));
+  }
+
+  /** A stage's code of any type, with null for each argument or result that it lacks. */
   private interface Binary {
     @Nullable Object call(@Nullable Object first, @Nullable Object second);
   }
 
   private static Object around(Object task, Function<Binary, Binary> wrap) {
     if (task instanceof Function) {
-      // As for exceptionally, which is given only the failure.
+      // A handler takes that for the failure, as exceptionally is given nothing else.
       var function = (Function<@Nullable Object, @Nullable Object>) task;
       Binary wrapped = wrap.apply((result, failure) -> function.apply(failure));
       return (Function<@Nullable Object, @Nullable Object>) failure -> wrapped.call(null, failure);
@@ -285,13 +295,25 @@ final class TaskWrapper {
       Binary wrapped = wrap.apply(function::apply);
       return (BiFunction<@Nullable Object, @Nullable Object, @Nullable Object>) wrapped::call;
     }
-    var consumer = (BiConsumer<@Nullable Object, @Nullable Object>) task;
+    if (task instanceof Runnable runnable) {
+      Binary wrapped = wrap.apply(withNoResult((a, b) -> runnable.run()));
+      return (Runnable) () -> wrapped.call(null, null);
+    }
+    if (task instanceof Consumer) {
+      var consumer = (Consumer<@Nullable Object>) task;
+      Binary wrapped = wrap.apply(withNoResult((a, b) -> consumer.accept(a)));
+      return (Consumer<@Nullable Object>) a -> wrapped.call(a, null);
+    }
     Binary wrapped =
-        wrap.apply((a, b) -> {
-          consumer.accept(a, b);
-          return null;
-        });
+        wrap.apply(withNoResult((BiConsumer<@Nullable Object, @Nullable Object>) task));
     return (BiConsumer<@Nullable Object, @Nullable Object>) wrapped::call;
+  }
+
+  private static Binary withNoResult(BiConsumer<@Nullable Object, @Nullable Object> consumer) {
+    return (a, b) -> {
+      consumer.accept(a, b);
+      return null;
+    };
   }
 
   /** Nothing says which type the caller needs, so a task that has two is left alone. */

@@ -536,9 +536,9 @@ class WardIT {
   }
 
   @Test
-  @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
   void norDoesOneThatALibraryHasWrapped() throws Exception {
     assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=observed&inEffect=true");
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=observed&inEffect=false");
   }
 
   @ParameterizedTest

@@ -41,8 +41,14 @@ final class Calls {
 
   /** Reports the median, the 99th percentile and the slowest of those due between two moments. */
   void report(ObjectNode report, String name, long fromNanos, long untilNanos) {
-    int[] all =
-        IntStream.range(dueBefore(fromNanos), dueBefore(untilNanos)).map(micros::get).toArray();
+    report(
+        report,
+        name,
+        IntStream.range(dueBefore(fromNanos), dueBefore(untilNanos)).map(micros::get).toArray());
+  }
+
+  /** The same for any times in microseconds. */
+  static void report(ObjectNode report, String name, int[] all) {
     int[] good = Arrays.stream(all).filter(time -> time > 0).sorted().toArray();
     if (good.length > 0) {
       var millis = report.putArray(name + "_ms");

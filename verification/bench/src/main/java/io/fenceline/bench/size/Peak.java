@@ -55,8 +55,8 @@ final class Peak {
   private final Thread sender;
   private volatile boolean stopping;
 
-  /** The calls in each second, and for how long they can go on. */
-  record Rates(int revokes, int grants, int mostSeconds) {}
+  /** The calls in each second, the readers of the stream, and for how long they can go on. */
+  record Rates(int revokes, int grants, int readers, int mostSeconds) {}
 
   Peak(
       Nation nation,

@@ -46,7 +46,8 @@ public final class SizeCommand implements Callable<Integer> {
       converter = Steps.class,
       description =
           "load=GRANTS, peak=SECONDS, uncached=SECONDS, sizes, new-hosts=COUNT, cold-start,"
-              + " away=SECONDS, emptied, mass=GRANTS, midnight or affected=GRANTS.")
+              + " away=SECONDS, emptied, mass=GRANTS, midnight, affected=GRANTS,"
+              + " readers=SECONDS or proofs=SECONDS.")
   List<Step> steps = List.of();
 
   @Option(names = "--generated", description = "Grants to write straight into the ledger first.")
@@ -66,6 +67,9 @@ public final class SizeCommand implements Callable<Integer> {
   @Option(names = "--grants", description = "The peak's new grants a second.")
   int grants = 3_300;
 
+  @Option(names = "--readers", description = "How many follow the stream in the step 'readers'.")
+  int readers = 1_000;
+
   @Option(names = "--most-seconds", description = "The peak stops after so long.")
   int mostSeconds = 1_200;
 
@@ -82,7 +86,7 @@ public final class SizeCommand implements Callable<Integer> {
         generated == 0 ? new Nation(0, Instant.now().getEpochSecond()) : generate(cluster, profile);
     cluster.addHost(HOST);
     cluster.start();
-    Peak.Rates rates = new Peak.Rates(revokes, grants, mostSeconds);
+    Peak.Rates rates = new Peak.Rates(revokes, grants, readers, mostSeconds);
     try (FencelineClient client = FencelineClient.open(profile);
         SizeRun run = new SizeRun(cluster, client, nation, rates, cluster.sharedDirectory(HOST))) {
       for (Step step : steps) {

@@ -2,6 +2,7 @@ package io.fenceline.bench.size;
 
 import static io.fenceline.client.FencelineClient.await;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -68,6 +69,7 @@ final class SizeRun implements AutoCloseable {
     ObjectNode report = JsonNodeFactory.instance.objectNode().put("step", step.toString());
     long fromNanos = System.nanoTime();
     long lostMillis = bystander.lostMillis();
+    Long untilNanos = null;
     long amount = step.amount();
     switch (step.kind()) {
       case LOAD -> {
@@ -87,6 +89,19 @@ final class SizeRun implements AutoCloseable {
         fromNanos = System.nanoTime();
         awaitMass(report);
       }
+      case READERS -> {
+        Peak load = requireNonNull(peak, "the readers follow the peak");
+        Readers readers = new Readers(rates.readers(), cluster.files().profile(), findings);
+        fromNanos = System.nanoTime();
+        peak(amount, false, report);
+        untilNanos = System.nanoTime();
+        readers.stop(nation, load, report);
+      }
+      case PROOFS -> {
+        Duration used = nodes.cpu();
+        new Proofs(cluster.files().profile(), findings).run(amount, report);
+        report.put("log_cpu_s", seconds(nodes.cpu().minus(used).toNanos()));
+      }
       case AFFECTED -> {
         Breach breach = new Breach(nation, grants, Math.min(amount, grants), client, findings);
         report.put("per_s", load(0, breach.grants(), breach::grant));
@@ -103,7 +118,7 @@ final class SizeRun implements AutoCloseable {
     if (bystander.lostMillis() > lostMillis) {
       report.put("lost_work_ms", bystander.lostMillis() - lostMillis);
     }
-    spans.add(new Span(report, fromNanos, System.nanoTime()));
+    spans.add(new Span(report, fromNanos, requireNonNullElseGet(untilNanos, System::nanoTime)));
     System.err.println(report);
   }
 

@@ -18,7 +18,9 @@ record Step(Kind kind, long amount) {
     EMPTIED,
     MASS,
     MIDNIGHT,
-    AFFECTED
+    AFFECTED,
+    READERS,
+    PROOFS
   }
 
   static Step parse(String text) {

@@ -111,7 +111,7 @@ final class HttpApi implements AutoCloseable {
     HistoryReader replies = new HistoryReader(log, history, pool("replies", 2));
     Executor queries = pool("queries", 2);
     Executor administration = pool("administration", 2);
-    Cosigning cosigning = new Cosigning(service, keys);
+    Cosigning cosigning = new Cosigning(service, keys, history, pool("checkpoints", 1));
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, replies, pool("revoke-batches", 2), meters).all(),

@@ -4,6 +4,7 @@ import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.log.Service;
 import io.fenceline.receipt.Checkpoint;
@@ -11,7 +12,10 @@ import io.fenceline.receipt.Verifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +42,33 @@ class CosigningTest {
               new Checkpoint("fenceline/other", newer.size(), newer.root()));
       assertThat(lies.stream().flatMap(lie -> liar.askPeersToSign(lie).stream()).toList())
           .allSatisfy(answer -> assertThat(answer).failsWithin(PATIENCE));
+    }
+  }
+
+  @Test
+  void proofsThatShareARoundCoverAllThatWasCompleteWhenEachWasAskedFor(@TempDir Path directory)
+      throws Exception {
+    try (Cluster cluster = Cluster.start(directory, 3);
+        var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      Profile profile = cluster.files.profile();
+      FencelineClient client = cluster.client(profile.withNodes(profile.nodes().subList(0, 1)));
+      Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
+      Callable<Void> caller =
+          () -> {
+            for (int i = 0; i < 10; i++) {
+              long id = client.revoke(Targets.patient("ada")).await().id();
+              long known = await(client.checkpoint()).unverified().size();
+              var receipt = verifier.verify(await(client.receiptFile(id)));
+              assertThat(receipt.id()).isEqualTo(id);
+              assertThat(receipt.proof().signed().unverified().size())
+                  .isGreaterThanOrEqualTo(known);
+            }
+            return null;
+          };
+
+      for (var done : callers.invokeAll(Collections.nCopies(8, caller))) {
+        done.get();
+      }
     }
   }
 

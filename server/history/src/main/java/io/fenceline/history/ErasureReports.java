@@ -37,7 +37,7 @@ public final class ErasureReports {
     Checkpoint.Signed signed = receipts.checkpoint(signer);
     return report.with(
         new RollCall.Proof(
-            receipts.inclusion(view.subtrees(), leaf, Leaves.erasures(report)),
+            receipts.inclusion(signed.unverified(), view.subtrees(), leaf, Leaves.erasures(report)),
             signed.checkpoint(),
             signed.endorsement()));
   }

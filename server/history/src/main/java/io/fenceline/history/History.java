@@ -276,7 +276,12 @@ public final class History implements AutoCloseable {
 
   /** A receipt's roll call. One from before there were roll calls has none. */
   public Optional<RollCall> rollCall(long position, Signer signer) {
-    return read(view -> new RollCallBuilder(view).of(position, signer));
+    return read(view -> new RollCallBuilder(view).of(position, () -> checkpoint(view, signer)));
+  }
+
+  /** The same under a checkpoint of this history that was made after the roll call. */
+  public Optional<RollCall> rollCall(long position, Checkpoint.Signed signed) {
+    return read(view -> new RollCallBuilder(view).of(position, () -> signed));
   }
 
   /** The id of the newest receipt, or 0. */
@@ -295,7 +300,16 @@ public final class History implements AutoCloseable {
 
   /** The receipt with every component, and with its proof if it is complete. */
   public Optional<Receipt> full(long position, Signer signer) {
-    return read(view -> new ReceiptBuilder(view).full(position, signer));
+    return read(view -> new ReceiptBuilder(view).full(position, () -> checkpoint(view, signer)));
+  }
+
+  /** The same under a checkpoint of this history that was made once the receipt was complete. */
+  public Optional<Receipt> full(long position, Checkpoint.Signed signed) {
+    return read(view -> new ReceiptBuilder(view).full(position, () -> signed));
+  }
+
+  private static Checkpoint.Signed checkpoint(HistoryView view, Signer signer) {
+    return new ReceiptBuilder(view).checkpoint(signer);
   }
 
   /**

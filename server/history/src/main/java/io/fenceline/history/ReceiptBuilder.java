@@ -1,5 +1,6 @@
 package io.fenceline.history;
 
+import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceline.protocol.pb.Progress;
@@ -61,11 +62,11 @@ record ReceiptBuilder(HistoryView view) {
     return complete;
   }
 
-  Optional<Receipt> full(long position, Signer signer) {
+  Optional<Receipt> full(long position, Supplier<Checkpoint.Signed> signed) {
     return view.chunk(position)
         .map(chunk ->
             view.seal(position)
-                .map(seal -> proven(chunk, position, seal, signer))
+                .map(seal -> proven(chunk, position, seal, signed.get()))
                 .orElseGet(() -> unsealed(chunk.revoke(position))));
   }
 
@@ -118,32 +119,34 @@ record ReceiptBuilder(HistoryView view) {
         from, to, base64(Merkle.consistencyPath(view.subtrees(), from, to)));
   }
 
-  private Receipt proven(Chunk chunk, long position, StoredSeal stored, Signer signer) {
+  private Receipt proven(Chunk chunk, long position, StoredSeal stored, Checkpoint.Signed signed) {
     Revoke revoke = chunk.revoke(position);
     RegistryVersion registry = view.registry(revoke.registryVersion());
     Seal seal = stored.seal();
     byte[] salt = view.head.eraOfPosition(position).founding().salts().apply(position);
     Merkle.Subtrees tree = view.subtrees();
-    Checkpoint.Signed signed = checkpoint(signer);
+    Checkpoint at = signed.unverified();
     Proof proof =
         new Proof(
             base64(salt),
             seal,
             registry.roster().declared(),
-            inclusion(tree, chunk.leaf(position), Leaves.revoke(revoke, salt)),
+            inclusion(at, tree, chunk.leaf(position), Leaves.revoke(revoke, salt)),
             inclusion(
-                tree, registry.leaf(), Leaves.registry(registry.version(), registry.roster())),
-            inclusion(tree, stored.leaf(), Leaves.seal(seal)),
+at, tree, registry.leaf(), Leaves.registry(registry.version(), registry.roster())),
+            inclusion(at, tree, stored.leaf(), Leaves.seal(seal)),
             signed.checkpoint(),
             signed.endorsement());
     return listed(revoke, seal, Outcomes.of(registry.roster(), seal, position), proof);
   }
 
   /** Checks the path too, so that damage which got past the checksums is not handed out. */
-  Proof.Inclusion inclusion(Merkle.Subtrees subtrees, long index, byte[] leaf) {
-    Tree tree = view.head.tree();
-    List<byte[]> path = Merkle.inclusionPath(subtrees, index, tree.size());
-    if (!Merkle.includes(tree.root(), tree.size(), index, leaf, path)) {
+  Proof.Inclusion inclusion(Checkpoint at, Merkle.Subtrees subtrees, long index, byte[] leaf) {
+    if (index >= at.size() || at.size() > view.head.tree().size()) {
+      throw new HistoryException("this node's history has been replaced since it was signed");
+    }
+    List<byte[]> path = Merkle.inclusionPath(subtrees, index, at.size());
+    if (!Merkle.includes(Base64.getDecoder().decode(at.root()), at.size(), index, leaf, path)) {
       throw new HistoryException(
           "the history is damaged: leaf " + index + " does not match its record");
     }

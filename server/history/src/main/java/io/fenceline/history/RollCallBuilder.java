@@ -1,5 +1,6 @@
 package io.fenceline.history;
 
+import java.util.function.Supplier;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Leaves;
 import io.fenceline.receipt.Revoke;
@@ -10,9 +11,9 @@ import java.util.Optional;
 /** Derives a receipt's roll call, and its proof, from the stored statement. */
 record RollCallBuilder(HistoryView view) {
 
-  Optional<RollCall> of(long position, Signer signer) {
+  Optional<RollCall> of(long position, Supplier<Checkpoint.Signed> signed) {
     return view.chunk(position)
-        .flatMap(chunk -> stored(position).map(c -> proven(chunk.revoke(position), c, signer)));
+        .flatMap(chunk -> stored(position).map(c -> proven(chunk.revoke(position), c, signed.get())));
   }
 
   /** A roll call is in the era in which it was made: its revoke's, or seldom the next. */
@@ -31,9 +32,8 @@ record RollCallBuilder(HistoryView view) {
     return Optional.empty();
   }
 
-  private RollCall proven(Revoke revoke, StoredRollCall call, Signer signer) {
+  private RollCall proven(Revoke revoke, StoredRollCall call, Checkpoint.Signed signed) {
     ReceiptBuilder receipts = new ReceiptBuilder(view);
-    Checkpoint.Signed signed = receipts.checkpoint(signer);
     byte[] leaf = Leaves.rollCall(call.statement());
     return RollCall.of(
         revoke.cluster(),
@@ -41,7 +41,7 @@ record RollCallBuilder(HistoryView view) {
         view.registry(revoke.registryVersion()).roster(),
         call.statement(),
         new RollCall.Proof(
-            receipts.inclusion(view.subtrees(), call.leaf(), leaf),
+            receipts.inclusion(signed.unverified(), view.subtrees(), call.leaf(), leaf),
             signed.checkpoint(),
             signed.endorsement()));
   }

@@ -4,6 +4,7 @@ import static io.fenceline.api.http.Problems.unavailable;
 
 import io.fenceline.api.NodeKeys;
 import io.fenceline.api.http.ApiCall;
+import io.fenceline.history.History;
 import io.fenceline.log.Service;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ListStatement;
@@ -15,6 +16,7 @@ import io.fenceline.receipt.Verifier;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,17 @@ public final class Cosigning {
   private final Signer signer;
   private final Verifier verifier;
 
-  public Cosigning(Service service, NodeKeys keys) {
+  private final History history;
+  private final Executor thread;
+
+  /** The round of {@link #checkpoint} that has not begun yet. */
+  private @Nullable CompletableFuture<Checkpoint.Signed> next;
+
+  private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+
+  public Cosigning(Service service, NodeKeys keys, History history, Executor thread) {
+    this.history = history;
+    this.thread = thread;
     this.service = service;
     this.signer = keys.signer();
     this.verifier = Verifier.parse(keys.publicKey());
@@ -39,23 +51,48 @@ public final class Cosigning {
     return signer;
   }
 
+  /**
+   * A majority's checkpoint of all that this node's history holds now. Signatures cost more than
+   * the rest of a proof, so one round runs at a time, and all who ask meanwhile share the next.
+   */
+  synchronized Future<Checkpoint.Signed> checkpoint(ApiCall call) {
+    if (next == null) {
+      next = last.handleAsync((_, _) -> begin(), thread).thenCompose(this::gather);
+      last = next;
+    }
+    return call.await(next);
+  }
+
+  private Checkpoint.Signed begin() {
+    synchronized (this) {
+      next = null;
+    }
+    return history.checkpoint(signer);
+  }
+
   /** Adds the others' signatures to this node's. */
   Future<Checkpoint.Signed> byMajority(ApiCall call, Checkpoint.Signed own) {
+    return call.await(gather(own));
+  }
+
+  private CompletableFuture<Checkpoint.Signed> gather(Checkpoint.Signed own) {
     return new Round<>(own, Checkpoint.Signed::with, verifier::signatures)
-        .run(call, () -> service.askPeersToSign(own.unverified()));
+        .run(() -> service.askPeersToSign(own.unverified()));
   }
 
   /** Signs the tally of the manifest that was logged as this event, and has the others check it. */
   Future<Tally.Signed> byMajority(ApiCall call, Tally tally, long event) {
-    return new Round<>(signer.sign(tally), Tally.Signed::with, verifier::signatures)
-        .run(call, () -> service.askPeersToSign(tally, event));
+    return call.await(
+        new Round<>(signer.sign(tally), Tally.Signed::with, verifier::signatures)
+            .run(() -> service.askPeersToSign(tally, event)));
   }
 
   /** Signs the statement of a list, and has the others work out its last page too. */
   Future<ListStatement.Signed> byMajority(
       ApiCall call, ListStatement list, ListStatement.@Nullable Signed before) {
-    return new Round<>(signer.sign(list), ListStatement.Signed::with, verifier::signatures)
-        .run(call, () -> service.askPeersToSign(list, before));
+    return call.await(
+        new Round<>(signer.sign(list), ListStatement.Signed::with, verifier::signatures)
+            .run(() -> service.askPeersToSign(list, before)));
   }
 
   private interface Check<T> {
@@ -79,9 +116,9 @@ public final class Cosigning {
     }
 
     /** A key from 0.1.0 makes a proof by itself. */
-    synchronized Future<T> run(ApiCall call, Supplier<List<CompletableFuture<T>>> ask) {
+    synchronized CompletableFuture<T> run(Supplier<List<CompletableFuture<T>>> ask) {
       if (signer.isFromBeforeQuorums()) {
-        return Future.succeededFuture(gathered);
+        return CompletableFuture.completedFuture(gathered);
       }
       List<CompletableFuture<T>> answers = ask.get();
       members = answers.size() + 1;
@@ -90,7 +127,7 @@ public final class Cosigning {
       for (CompletableFuture<T> answer : answers) {
         var _ = answer.whenComplete((theirs, _) -> answered(theirs));
       }
-      return call.await(result);
+      return result;
     }
 
     private synchronized void answered(@Nullable T theirs) {

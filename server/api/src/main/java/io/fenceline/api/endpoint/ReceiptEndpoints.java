@@ -12,7 +12,6 @@ import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Completion;
 import io.fenceline.client.Summary;
-import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
 import io.fenceline.receipt.ReceiptJson;
@@ -89,24 +88,22 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
               + receipt.id()
               + " closed another caller's hold, so this form needs the role audit");
     }
-    return call.offload(workers, () -> inFull(receipt))
-        .compose(full -> format.equals("full") ? proven(call, full) : Future.succeededFuture(full))
-        .compose(full -> call.offload(workers, () -> render(full, format)));
+    return format.equals("full") && receipt.isComplete()
+        ? cosigning
+            .checkpoint(call)
+            .compose(signed ->
+                call.offload(
+                    workers,
+                    () ->
+                        render(
+                            receipts.history().full(receipt.id(), signed).orElseThrow(), format)))
+        : call.offload(workers, () -> render(inFull(receipt), format));
   }
 
   private Receipt inFull(Receipt receipt) {
     return receipt.isComplete()
         ? receipts.history().full(receipt.id(), cosigning.signer()).orElseThrow()
         : receipt;
-  }
-
-  private Future<Receipt> proven(ApiCall call, Receipt full) {
-    Proof proof = full.proof();
-    return proof == null
-        ? Future.succeededFuture(full)
-        : cosigning
-            .byMajority(call, proof.signed())
-            .map(signed -> full.with(full.components(), proof.with(signed)));
   }
 
   private Reply render(Receipt full, String format) {

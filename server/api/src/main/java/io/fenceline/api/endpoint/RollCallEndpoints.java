@@ -4,11 +4,11 @@ import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 
 import io.fenceline.api.Role;
-import io.fenceline.api.Token;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestKind;
+import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.RollCall;
 import io.vertx.core.Future;
@@ -40,17 +40,20 @@ public record RollCallEndpoints(HistoryReader receipts, Cosigning cosigning, Exe
             throw unavailable("receipt " + id + " has had no roll call yet");
           }
           call.become(RequestKind.QUERY);
-          return call.offload(workers, () -> read(call.token(), id));
+          return receipts.compact(call, id);
         })
-        .compose(own -> cosigning.byMajority(call, own.proof().signed()).map(own::with))
-        .compose(signed -> call.offload(workers, () -> Reply.json(200, ReceiptJson.write(signed))));
+        .compose(receipt -> {
+          ReceiptEndpoints.checkReader(call.token(), receipt);
+          return cosigning.checkpoint(call);
+        })
+        .compose(signed ->
+            call.offload(workers, () -> Reply.json(200, ReceiptJson.write(read(id, signed)))));
   }
 
-  private RollCall read(Token reader, long id) {
-    ReceiptEndpoints.checkReader(reader, receipts.read(id));
+  private RollCall read(long id, Checkpoint.Signed signed) {
     return receipts
         .history()
-        .rollCall(id, cosigning.signer())
+        .rollCall(id, signed)
         .orElseThrow(() ->
             NOT_FOUND.because(
                 "receipt %d has no roll call: it is from before an upgrade or a restore"

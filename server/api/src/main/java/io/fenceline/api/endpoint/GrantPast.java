@@ -129,11 +129,12 @@ final class GrantPast {
       return Known.NO;
     }
     Recovery recovery = records.isRecovery(hold.id()) ? hold.recovery() : null;
-    return beganBy(lifeEnd, recovery == null ? hold.accepted().earliest() : recovery.from());
+    return beganBy(
+        lifeEnd, hold.id(), recovery == null ? hold.accepted().earliest() : recovery.from());
   }
 
-  /** Whether the life that ends there began by that time. */
-  private Known beganBy(long lifeEnd, Instant time) {
+  /** Whether the life that ends there began before the hold at that position and time. */
+  private Known beganBy(long lifeEnd, long hold, Instant time) {
     long millis = Math.max(grant.getGrantedMillis(), grant.getRecord().getGrantedMillis());
     if (lifeEnd == NOW && millis == 0) {
       // Grants have had times for longer than there have been holds.
@@ -145,7 +146,9 @@ final class GrantPast {
     if (millis <= time.toEpochMilli()) {
       return Known.YES;
     }
-    return Long.valueOf(lifeEnd).equals(lastEnd()) ? Known.NO : Known.PERHAPS;
+    long misdated = grant.getRecord().getMisdatedHoldsFrom();
+    boolean inOrder = misdated == 0 || hold < misdated;
+    return inOrder && Long.valueOf(lifeEnd).equals(lastEnd()) ? Known.NO : Known.PERHAPS;
   }
 
   private boolean isDoubted(long lifeEnd) {
@@ -163,7 +166,7 @@ final class GrantPast {
     if (isLast && (end == NOW ? isUnconfirmed() : endedAsUnconfirmed(end))) {
       return Known.YES;
     }
-    Known carried = beganBy(end, recovery.from());
+    Known carried = beganBy(end, recovery.id(), recovery.from());
     if (carried == Known.NO) {
       return Known.NO;
     }

@@ -158,6 +158,7 @@ final class Grants {
     return GrantedEpochs.of(grant)
         .setCurrent(epochs.of(grant))
         .setGrantedMillis(grant.getGrantedMillis())
+        .setMisdatedHoldsFrom(MisdatedHolds.firstFor(head, grant.getGrantedMillis()))
         // It had no row in the epochs before this one.
         .setUnrecordedFrom(grant.getBase() + app.base)
         .setRespelled(
@@ -338,6 +339,7 @@ final class Grants {
     }
     if (isRecording()) {
       patient.grantAndRecordIn(place, epoch, nowMicros / 1_000);
+      MisdatedHolds.noteGrant(head, nowMicros / 1_000);
     } else {
       patient.grantIn(place, epoch);
     }

@@ -582,6 +582,7 @@ public final class Ledger {
 
     grants.noteRequest(ordered.getOrdered());
     gaps.noteRequest(ordered.getOrdered());
+    MisdatedHolds.noteRequest(head, ordered);
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));

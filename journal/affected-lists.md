@@ -89,4 +89,3 @@ that its own count is the receipt's.
 - Run the benchmark at a billion grants, under the peak. If it misses, start the others' scans at once.
 - A case scans once for each whole app that it revoked, and its patients are not counted if they are under several receipts.
 - A grant that was also revoked by name costs a search for each page's check too. That was not timed over archived eras.
-- The Node verifier reads no list.

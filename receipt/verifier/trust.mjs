@@ -142,15 +142,27 @@ export function openLog(proof, trust, exact = true) {
   return { size: BigInt(lines[1]), root: base64(lines[2], 32), signers };
 }
 
-/** Checks that a bundle's tally is signed by just the nodes that signed its checkpoint. @param {any} header @param {Trust} trust @returns {string} its time */
+/**
+ * Checks that a note names a checkpoint, and is signed by just the nodes that signed that.
+ * @param {any} proof @param {string} signed @param {string} title its first line @param {string} what @param {Trust} trust
+ * @returns {string} the lines after the checkpoint's
+ */
+export function openBeside(proof, signed, title, what, trust) {
+  const endorsed = openEndorsements(proof.endorsement, trust);
+  const note = parseNote(signed, what);
+  for (const { key } of endorsed) checkSigned(note, key, what);
+  check(note.signatures.length === endorsed.length, `a signature was added to ${what}`);
+  const start = `${title}\n${parseNote(proof.checkpoint, 'the checkpoint').body}`;
+  check(note.body.startsWith(start), `${what} is of another checkpoint`);
+  return note.body.slice(start.length);
+}
+
+/** @param {any} header a bundle's @param {Trust} trust @returns {string} the time of its tally */
 export function openTally(header, trust) {
-  const endorsed = openEndorsements(header.endorsement, trust);
-  const note = parseNote(header.tally, 'the tally');
-  for (const { key } of endorsed) checkSigned(note, key, 'the tally');
-  check(note.signatures.length === endorsed.length, 'a signature was added to the tally');
-  const start = `fenceline tally v1\n${parseNote(header.checkpoint, 'the checkpoint').body}${header.manifest_leaf.index}\n`;
-  check(note.body.startsWith(start), 'the tally is of another checkpoint or manifest');
-  const until = note.body.slice(start.length);
+  const rest = openBeside(header, header.tally, 'fenceline tally v1', 'the tally', trust);
+  const manifest = `${header.manifest_leaf.index}\n`;
+  check(rest.startsWith(manifest), 'the tally is of another checkpoint or manifest');
+  const until = rest.slice(manifest.length);
   check(/^(0|[1-9]\d{0,17})\n$/.test(until), 'bad tally');
   return new Date(Number(BigInt(until) / 1000n)).toJSON();
 }

@@ -1,11 +1,14 @@
 #!/usr/bin/env node
-// Verifies Fenceline receipts and bundles offline. Needs Node 18.3 or later, and the other files of this directory.
-// A roll call beside a receipt, as NAME.roll-call beside NAME.json, is verified with it.
+// Verifies Fenceline receipts, bundles, lists of the affected and reports of erasure offline. Needs Node 18.3 or later,
+// and the other files of this directory.
+// A roll call beside a receipt, as NAME.roll-call beside NAME.json, is verified with it. So is a bundle's report of erasure.
 // Prints a line for each file. Exits with 0 if all hold, 1 if any does not, and 2 on bad usage.
-import { readFileSync } from 'node:fs';
+import { existsSync, readFileSync } from 'node:fs';
 import { parseArgs } from 'node:util';
 import { verifyBundle } from './bundle.mjs';
 import { check, plain } from './encodings.mjs';
+import { erasureOf, verifyErasure } from './erasure.mjs';
+import { isList, proofOf, verifyList } from './list.mjs';
 import { rollCallOf, verifyReceipt } from './receipt.mjs';
 import { parseKeyFile } from './trust.mjs';
 
@@ -22,10 +25,14 @@ function readArguments() {
 
 /** @param {string} file @param {ReturnType<typeof readArguments>} given @returns {string} what was proven */
 function verify(file, { trust, kept }) {
-  const bytes = readFileSync(file);
-  if (bytes[0] === 0x1f && bytes[1] === 0x8b) return verifyBundle(bytes, trust, kept);
+  const bytes = isList(file) ? undefined : readFileSync(file);
+  if (bytes?.[0] === 0x1f && bytes[1] === 0x8b) {
+    const proven = verifyBundle(bytes, trust, kept);
+    return existsSync(erasureOf(file)) ? `${proven}; ${verifyErasure(readFileSync(erasureOf(file)), trust)}` : proven;
+  }
   check(!kept, '--checkpoint is for bundles');
-  return verifyReceipt(file, bytes, trust);
+  if (!bytes) return verifyList(file, trust);
+  return /"stores"\s*:/.test(bytes.toString()) ? verifyErasure(bytes, trust) : verifyReceipt(file, bytes, trust);
 }
 
 /** @returns {number} the exit status */
@@ -38,8 +45,8 @@ function main() {
     return 2;
   }
   let status = 0;
-  const rollCalls = new Set(given.files.map(rollCallOf));
-  for (const file of given.files.filter((name) => !rollCalls.has(name))) {
+  const beside = new Set(given.files.flatMap((file) => [rollCallOf(file), proofOf(file), erasureOf(file)]));
+  for (const file of given.files.filter((name) => !beside.has(name))) {
     try {
       console.log(`VERIFIED ${file}: ${verify(file, given)}`);
     } catch (error) {

@@ -55,7 +55,10 @@ class BreachDayIT {
         .noneMatch(line -> line.contains("\"patient-0\"") || line.contains("ward"));
     assertThat(shell.ok("verify notify.csv notify.csv.proof --json").json().at("/list/patients"))
         .hasToString("30000");
-    JsonNode held = shell.ok("affected --receipt 2 --json").json();
+    assertThat(second("notify.csv").expect(0).out())
+        .contains("case 2027-014", "ended these 59999 grants, which is their signed count");
+    JsonNode held = shell.ok("affected --receipt 2 --out held.csv --json").json();
+    assertThat(second("held.csv").expect(0).out()).contains("hold 2 stopped these 59999 grants");
     assertThat(held.at("/of/kind").asText()).isEqualTo("hold");
     assertThat(held.get("grants").asInt()).isEqualTo(59_999);
     shell.fenceline("affected --receipt 3 --out notify.csv").expect(2);
@@ -70,6 +73,7 @@ class BreachDayIT {
     assertThat(edited("s/,/;/g").expect(1).out()).contains("saved from a spreadsheet");
     shell.ok("affected --app ward --out preview.csv");
     assertThat(shell.fenceline("verify preview.csv").expect(1).out()).contains("there is no");
+    assertThat(second("preview.csv").expect(1).out()).contains("has no proof");
   }
 
   @Test
@@ -101,7 +105,14 @@ class BreachDayIT {
 
   private static Shell.Result edited(String script) throws Exception {
     sh("sed '" + script + "' notify.csv > copy.csv; cp notify.csv.proof copy.csv.proof");
-    return shell.fenceline("verify copy.csv");
+    Shell.Result first = shell.fenceline("verify copy.csv");
+    second("copy.csv").expect(first.status());
+    return first;
+  }
+
+  private static Shell.Result second(String file) throws Exception {
+    String verifier = Shell.HOME + "/receipt/verifier/verify.mjs";
+    return shell.run(List.of("node", verifier, ".fenceline/receipt.pub", file));
   }
 
   private static String sh(String script) throws IOException, InterruptedException {

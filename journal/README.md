@@ -65,6 +65,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 
 - [confined-tokens](confined-tokens.md): Whatever one class does not name is closed to a token that is confined to some apps.
 - [stream-of-changes](stream-of-changes.md): Readers poll with a cursor, and share one beat and the same decoded blocks.
+- [noticing-a-restore](noticing-a-restore.md): The log keeps a mark for each store, by which its purger tells that it was restored.
 - [records-of-erasure](records-of-erasure.md): A store's row keeps its owner's statements, and only a proven report becomes a leaf.
 - [http-api](http-api.md): One request reports both acceptance and completion, and bodies are strict.
 - [call-streams](call-streams.md): Single calls travel as lines of one open request.
@@ -191,6 +192,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [receipt-storage](receipt-storage.md): History stores facts, and receipts are derived from them.
 - [receipt-proof](receipt-proof.md): A proof is three Merkle leaves under a checkpoint that is signed on demand.
 - [open-work-in-receipts](open-work-in-receipts.md): A seal lists the components whose open work it waited for.
+- [shared-checkpoints](shared-checkpoints.md): Proofs that are asked for together share one round of signatures.
 - [majority-proofs](majority-proofs.md): A majority of nodes sign each proof, and witnesses can cosign it.
 - [incident-bundles](incident-bundles.md): A logged manifest fixes what a bundle holds.
 - [counting-a-bundle](counting-a-bundle.md): A majority gathers each bundle itself, and signs up to what time it is whole.

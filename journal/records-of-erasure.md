@@ -48,5 +48,4 @@ whichever leaves the smallest gap for its age. The time shown is thus an upper b
 ## Not done
 
 Stores have no apps, so a vendor's store answers for all cases. The purgers that Spring, Python and the guarded cache
-start have no token, and state nothing. A restored database is not noticed by itself. Its system identifier and timeline
-could be sent with each statement for that.
+start have no token, and state nothing. A restored database is now [noticed](noticing-a-restore.md).

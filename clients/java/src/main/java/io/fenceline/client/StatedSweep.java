@@ -32,6 +32,16 @@ public final class StatedSweep {
      * lacked that position when it was judged, or if its ticket is of another cluster.
      */
     Leftovers erase(long through) throws Exception;
+
+    /** A note of the store's present state, of up to 128 bytes, or null if it cannot tell a restore. */
+    default @Nullable String mark() throws Exception {
+      return null;
+    }
+
+    /** Whether the store may have lost deletions that it had when that mark was made. */
+    default boolean wasRestoredSince(String mark) throws Exception {
+      return false;
+    }
   }
 
   private record Said(int generation, long through, Leftovers left) {}
@@ -63,18 +73,38 @@ public final class StatedSweep {
   public void run() throws Exception {
     SweepStart start;
     try {
-      start = stores.beginSweep(store).get();
+      start = begin();
     } catch (ExecutionException e) {
       var unused = eraser.erase(0);
       throw e;
     }
     long through = Math.min(start.completeThrough(), tablePosition.getAsLong());
+    String before = eraser.mark();
     Said said = new Said(start.generation(), through, eraser.erase(through));
+    String after = eraser.mark();
+    if (wasRestoredSince(before) || wasRestoredSince(start.mark())) {
+      stores.reset(store).get();
+      throw new IllegalStateException("the store " + store + " was restored during its sweep");
+    }
     if (!said.equals(last)) {
-      stores.state(store, said.generation, said.through, said.left).get();
+      stores.state(store, said.generation, said.through, said.left, after).get();
       last = said;
     }
     int pause = Math.min(LONGEST_PAUSE_SECONDS, start.eraseWithinSeconds() / SWEEPS_IN_A_LIMIT);
     dueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(pause);
+  }
+
+  /** A restored store's statements are voided before its sweep, which may take hours. */
+  private SweepStart begin() throws Exception {
+    SweepStart start = stores.beginSweep(store).get();
+    if (!wasRestoredSince(start.mark())) {
+      return start;
+    }
+    stores.reset(store).get();
+    return stores.beginSweep(store).get();
+  }
+
+  private boolean wasRestoredSince(@Nullable String mark) throws Exception {
+    return mark != null && eraser.wasRestoredSince(mark);
   }
 }

@@ -55,11 +55,16 @@ public final class Stores {
    * Problem.Kind#NOT_DONE} if the store has left that generation.
    */
   public CompletableFuture<Void> state(String name, int generation, long through, Leftovers left) {
+    return state(name, generation, through, left, null);
+  }
+
+  /** The same, with a note of up to 128 bytes that {@link #beginSweep} gives back. */
+  public CompletableFuture<Void> state(String name, int generation, long through, Leftovers left, @Nullable String mark) {
     record Statement(
-        String store, int generation, long through, long kept, @Nullable String exceptions) {}
+        String store, int generation, long through, long kept, @Nullable String exceptions, @Nullable String mark) {}
     String exceptions = left.exceptions().isEmpty() ? null : left.exceptions();
     byte[] body =
-        ApiProtocol.encode(new Statement(name, generation, through, left.kept(), exceptions));
+        ApiProtocol.encode(new Statement(name, generation, through, left.kept(), exceptions, mark));
     return send(Exchange.post("/v1/erasures", body)).thenAccept(unused -> {});
   }
 

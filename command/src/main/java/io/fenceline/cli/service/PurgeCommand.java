@@ -104,16 +104,26 @@ public final class PurgeCommand extends ClientCommand {
       note("The erasure will be stated once the log answers: " + e.getMessage());
     }
     var database = new DatabaseErasure(guard, source);
-    var sweep =
-        new StatedSweep(
-            client(),
-            name,
-            guard::position,
-            through -> {
-              DatabaseErasure.Left left = database.erase(through);
-              return new Leftovers(left.kept(), left.exceptions());
-            });
+    var sweep = new StatedSweep(client(), name, guard::position, new Eraser(database));
     var _ = Purger.start(guard, sweep::runIfDue);
+  }
+
+  private record Eraser(DatabaseErasure database) implements StatedSweep.Eraser {
+    @Override
+    public Leftovers erase(long through) throws SQLException {
+      DatabaseErasure.Left left = database.erase(through);
+      return new Leftovers(left.kept(), left.exceptions());
+    }
+
+    @Override
+    public String mark() throws SQLException {
+      return database.mark();
+    }
+
+    @Override
+    public boolean wasRestoredSince(String mark) throws SQLException {
+      return database.wasRestoredSince(mark);
+    }
   }
 
   private static List<String> startPurging(GuardedDataSource source) throws SQLException {

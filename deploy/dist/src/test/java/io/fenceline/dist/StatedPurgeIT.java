@@ -5,11 +5,17 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.testkit.TestPostgres;
 import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** From a store's declaration to the proof of a case's erasure, by the commands alone. */
 class StatedPurgeIT extends OnLocalCluster {
+  private static final String PURGE =
+      "purge --host-dir .fenceline/run/local --owner tests --database ";
+
   @Test
   void thePurgerStatesItsStoreAndTheVendorStatesItsOwn() throws Exception {
     shell.ok("token issue team --role monitor --out team");
@@ -19,20 +25,21 @@ class StatedPurgeIT extends OnLocalCluster {
     shell.ok("grant --patient ann --app lab --scope labs");
     shell.ok("grant --patient bob --app lab --scope labs");
     try (TestPostgres postgres = new TestPostgres()) {
-      String purge =
-          "purge --host-dir .fenceline/run/local --owner tests --database " + fill(postgres);
+      String purge = PURGE + fill(postgres);
       assertThat(shell.fenceline(purge + " --store copies --dir team").expect(1).err())
           .contains("owner 'team'");
-      Process purging = shell.start(purge + " --store doses --dir team");
-      try {
-        shell.ok("revoke --patient ann --case B-1");
-        await()
-            .atMost(Duration.ofMinutes(2))
-            .until(() -> states().equals("[\"overdue\", \"erased\"]"));
-        assertThat(postgres.number("SELECT count(*) FROM doses_stored")).isOne();
-      } finally {
-        purging.destroy();
-        purging.waitFor();
+      try (TestPostgres backup = postgres.backup()) {
+        Process purging = shell.start(purge + " --store doses --dir team");
+        try {
+          shell.ok("revoke --patient ann --case B-1");
+          awaitStates("erased");
+          assertThat(postgres.number("SELECT count(*) FROM doses_stored")).isOne();
+        } finally {
+          purging.destroy();
+          purging.waitFor();
+        }
+        assertThat(generation()).isZero();
+        restoreAndPurge(backup);
       }
     }
     assertThat(shell.fenceline("erasure show --case B-1").expect(4).out())
@@ -48,12 +55,55 @@ class StatedPurgeIT extends OnLocalCluster {
     shell.ok("bundle b-1.bundle --case B-1");
 
     assertThat(shell.ok("verify b-1.bundle").out()).contains("2 of 2 stores", "owner's statement");
+    assertThat(second("b-1.bundle").expect(0).out()).contains("2 of 2 stores", "owner's statement");
     String proof = Files.readString(shell.file("b-1.bundle.erasure.json"));
     Files.writeString(shell.file("b-1.bundle.erasure.json"), proof.replace("vendor", "auditor"));
     assertThat(shell.fenceline("verify b-1.bundle").expect(1).out()).contains("NOT VERIFIED");
+    assertThat(second("b-1.bundle").expect(1).out()).contains("not in the signed log");
     shell.ok("erasure reset copies --dir vendor");
     shell.fenceline("erasure show --case B-1 --out later.json").expect(4);
     assertThat(shell.ok("verify later.json").out()).contains("1 of 2 stores");
+    assertThat(second("later.json").expect(0).out()).contains("1 of 2 stores", "copies: OVERDUE");
+    Files.writeString(
+        shell.file("later.json"),
+        Files.readString(shell.file("later.json")).replace("overdue", "erased"));
+    assertThat(second("later.json").expect(1).out()).contains("state of a store was changed");
+  }
+
+  private static Shell.Result second(String file) throws Exception {
+    String verifier = Shell.HOME + "/receipt/verifier/verify.mjs";
+    return shell.run(List.of("node", verifier, ".fenceline/receipt.pub", file));
+  }
+
+  /** The backup has Ann's row again, and a lock keeps it there for a while. */
+  private static void restoreAndPurge(TestPostgres backup) throws Exception {
+    try (Connection locker = DriverManager.getConnection(backup.url())) {
+      locker.setAutoCommit(false);
+      locker.createStatement().execute("SELECT FROM doses_stored FOR UPDATE");
+      Process purging =
+          shell.start(
+              PURGE + TestPostgres.url(backup.port(), "purger") + " --store doses --dir team");
+      try {
+        awaitStates("exceptions");
+        assertThat(generation()).isOne();
+        locker.rollback();
+        awaitStates("erased");
+        assertThat(backup.number("SELECT count(*) FROM doses_stored")).isOne();
+      } finally {
+        purging.destroy();
+        purging.waitFor();
+      }
+    }
+  }
+
+  private static int generation() throws Exception {
+    return shell.ok("erasure begin doses --dir team --json").json().get("generation").asInt();
+  }
+
+  private static void awaitStates(String ofDoses) {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(StatedPurgeIT::states, ("[\"overdue\", \"" + ofDoses + "\"]")::equals);
   }
 
   private static String states() throws Exception {

@@ -72,6 +72,16 @@ public final class DatabaseErasure {
     return new Left(kept, spared.isEmpty() ? "" : describe(spared));
   }
 
+  /** A note of the database's present state, for {@link #wasRestoredSince}. */
+  public String mark() throws SQLException {
+    return DatabaseMark.read(source);
+  }
+
+  /** Whether the database may have lost deletions that it had when that mark was made. */
+  public boolean wasRestoredSince(String mark) throws SQLException {
+    return DatabaseMark.wasRestoredSince(source, mark);
+  }
+
   private long erase(TablePurge table, long through) throws SQLException {
     Census before = new Census(through, null);
     table.forEachRow(before);

@@ -6,11 +6,13 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.jdbc.DatabaseErasure.Left;
+import io.fenceline.testkit.TestPostgres;
 import java.sql.Connection;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** What a sweep of a whole database says is left. */
 class DatabaseErasureIT extends Patients {
@@ -89,6 +91,73 @@ class DatabaseErasureIT extends Patients {
     postgres.execute("CREATE TABLE s.parent (id int); ALTER TABLE s.t_stored INHERIT s.parent");
 
     assertThat(erasure.erase(own.position()).exceptions()).isEqualTo("the table t is not purged");
+  }
+
+  @Test
+  void aMigrationIsNoRestoreButATableThatIsMadeAnewIs() throws Exception {
+    create(TABLE + "CREATE TABLE old (tickets text[] NOT NULL)", "t", "old");
+    var erasure = new DatabaseErasure(own, direct(""));
+    String first = erasure.mark();
+
+    create("CREATE TABLE added (tickets text[] NOT NULL)", "added");
+    assertThat(erasure.wasRestoredSince(first)).isFalse();
+    String second = erasure.mark();
+    postgres.execute("DROP TABLE s.old_stored CASCADE");
+    postgres.execute("VACUUM FULL s.t_stored");
+    assertThat(erasure.wasRestoredSince(second)).isFalse();
+    String third = erasure.mark();
+
+    postgres.execute("DROP TABLE s.t_stored CASCADE");
+    create(TABLE, "t");
+
+    assertThat(erasure.wasRestoredSince(third)).isTrue();
+    assertThat(erasure.wasRestoredSince(erasure.mark())).isFalse();
+    assertThat(erasure.wasRestoredSince("another program's")).isTrue();
+  }
+
+  @Test
+  void aPromotedCopyAndAnotherDatabaseAreNoticed() throws Exception {
+    try (TestPostgres first = new TestPostgres()) {
+      first.execute("CREATE ROLE purger LOGIN");
+      first.protect("purger");
+      String mark = erasureOf(first).mark();
+      first.restart();
+      assertThat(erasureOf(first).wasRestoredSince(mark)).as("after a restart").isFalse();
+      first.crash();
+      assertThat(erasureOf(first).wasRestoredSince(mark)).as("after a crash").isFalse();
+      assertThat(new DatabaseErasure(own, direct("")).wasRestoredSince(mark)).isTrue();
+
+      try (TestPostgres copy = first.synchronousStandby()) {
+        copy.execute("SELECT pg_promote()");
+        assertThat(erasureOf(copy).wasRestoredSince(mark)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void soIsAnOlderImageOfItsDiskHoweverMuchIsWrittenAfterwards() throws Exception {
+    try (TestPostgres live = new TestPostgres()) {
+      live.execute("CREATE ROLE purger LOGIN");
+      live.protect("purger");
+      try (TestPostgres image = live.backup()) {
+        live.execute(
+            "SELECT pg_switch_wal(); CREATE TABLE later AS SELECT 1; SELECT pg_switch_wal()");
+        String mark = erasureOf(live).mark();
+        assertThat(erasureOf(image).wasRestoredSince(mark)).isTrue();
+
+        for (int i = 0; i < 5; i++) {
+          image.execute("CREATE TABLE t" + i + " AS SELECT 1; SELECT pg_switch_wal()");
+        }
+
+        assertThat(erasureOf(image).wasRestoredSince(mark)).isTrue();
+      }
+    }
+  }
+
+  private DatabaseErasure erasureOf(TestPostgres server) throws Exception {
+    var database = new PGSimpleDataSource();
+    database.setUrl(TestPostgres.url(server.port(), "purger"));
+    return new DatabaseErasure(own, database);
   }
 
   /** The default purger may have a row locked for a moment, which then counts as kept too. */

@@ -838,6 +838,7 @@ paths:
                   generation: { description: It rises whenever the store is reset., type: integer }
                   complete_through: { description: Every receipt up to this id is complete., type: integer, format: int64 }
                   erase_within_seconds: { type: integer }
+                  mark: { description: The last that came with a statement of this generation., type: string }
         default: { $ref: "#/components/responses/Problem" }
   /v1/erasures:
     post:
@@ -863,6 +864,7 @@ paths:
                 generation: { type: integer, minimum: 0, default: 0 }
                 kept: { description: How many revoked copies may be left., type: integer, format: int64, minimum: 0, default: 0 }
                 exceptions: { description: What was not swept. It must name no patient., type: string, maxLength: 128 }
+                mark: { description: "The owner's own note of the store's state, by which its next sweep can tell a restore.", type: string, maxLength: 128 }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }

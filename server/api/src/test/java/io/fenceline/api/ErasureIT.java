@@ -243,6 +243,65 @@ class ErasureIT extends OnOwnNodes {
     assertThat(verifier().verifyErasures(before).count(State.ERASED)).isOne();
   }
 
+  @Test
+  void aSweepThatFindsItsStoreRestoredVoidsWhatWasStatedBeforeItBegins() throws Exception {
+    revoke("ann", "B-1");
+    Lake lake = new Lake();
+    sweepAnew(lake);
+    sweepAnew(lake);
+    assertThat(lake.found).containsExactly(State.PENDING, State.ERASED);
+
+    lake.copy++;
+    lake.left = new Leftovers(3, "");
+    sweepAnew(lake);
+
+    assertThat(lake.found).last().isEqualTo(State.PENDING);
+    assertThat(lake("B-1").state()).isEqualTo(State.EXCEPTIONS);
+    assertThat(await(owner.beginSweep("lake")).generation()).isOne();
+  }
+
+  @Test
+  void aRestoreDuringASweepIsNotStated() throws Exception {
+    revoke("ann", "B-1");
+    Lake lake = new Lake();
+    sweepAnew(lake);
+    lake.restoresInASweep = 1;
+
+    assertThatThrownBy(() -> sweepAnew(lake)).hasMessageContaining("restored during its sweep");
+
+    assertThat(lake("B-1").state()).isEqualTo(State.PENDING);
+  }
+
+  /** A store whose mark counts its restores. It notes how its case stood at each sweep. */
+  private final class Lake implements StatedSweep.Eraser {
+    final List<State> found = new ArrayList<>();
+    Leftovers left = Leftovers.NONE;
+    int copy;
+    int restoresInASweep;
+
+    @Override
+    public Leftovers erase(long through) {
+      found.add(lake("B-1").state());
+      copy += restoresInASweep;
+      return left;
+    }
+
+    @Override
+    public String mark() {
+      return "copy " + copy;
+    }
+
+    @Override
+    public boolean wasRestoredSince(String mark) {
+      return !mark.equals(mark());
+    }
+  }
+
+  /** As a purger that has just started, and remembers nothing. */
+  private void sweepAnew(Lake lake) throws Exception {
+    new StatedSweep(team, "lake", () -> Long.MAX_VALUE, lake).run();
+  }
+
   private void signIn() throws IOException {
     team = cluster.client(cluster.profile("team", Role.MONITOR));
     owner = team.stores();

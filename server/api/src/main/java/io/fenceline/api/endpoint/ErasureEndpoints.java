@@ -1,5 +1,6 @@
 package io.fenceline.api.endpoint;
 
+import static com.google.common.base.Strings.emptyToNull;
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
@@ -84,7 +85,8 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
               new SweepStart(
                   store.getGeneration(),
                   report.getCompleteThrough(),
-                  store.getEraseWithinSeconds()));
+                  store.getEraseWithinSeconds(),
+                  emptyToNull(store.getMark())));
         });
   }
 
@@ -93,10 +95,11 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
         .compose(body -> {
           RequestFields fields =
               RequestReader.fields(
-                  body, List.of("store", "through", "generation", "kept", "exceptions"));
+                  body, List.of("store", "through", "generation", "kept", "exceptions", "mark"));
           StoreRequest.Builder request =
               request(Action.ACTION_STATE, fields.requiredText("store"))
                   .setOwner(call.token().name())
+                  .setMark(fields.text("mark").orElse(""))
                   .setGeneration((int) fields.number("generation", 0, Integer.MAX_VALUE, 0));
           request
               .getStatementBuilder()

@@ -50,6 +50,9 @@ public final class Stores {
     if (!request.getStatement().getExceptions().isEmpty()) {
       Texts.check("the text of the exceptions", request.getStatement().getExceptions());
     }
+    if (!request.getMark().isEmpty()) {
+      Texts.check("the mark", request.getMark());
+    }
   }
 
   private static void checkName(String what, String name) {
@@ -94,7 +97,8 @@ public final class Stores {
           row.getRetiredMicros() != 0
               && (marks.isEmpty() || row.getRetiredMicros() < marks.firstEntry().getValue());
       if (!retiredBefore) {
-        report.addStores(standing(row, marks, report.getThrough()));
+        report.addStores(
+            standing(row, marks, report.getThrough()).setMark(only.isEmpty() ? "" : row.getMark()));
       }
     }
     return report;
@@ -165,7 +169,7 @@ public final class Stores {
   }
 
   private static StoreRow.Builder voided(StoreRow.Builder row, int generations) {
-    return row.clearLatest().clearClean().setGeneration(row.getGeneration() + generations);
+    return row.clearLatest().clearClean().clearMark().setGeneration(row.getGeneration() + generations);
   }
 
   private static StoreRow.Builder stated(
@@ -186,7 +190,7 @@ public final class Stores {
               + "; begin the sweep once they are complete");
     }
     if (statement.getThrough() >= row.getLatest().getThrough()) {
-      row.setLatest(statement);
+      row.setLatest(statement).setMark(request.getMark().isEmpty() ? row.getMark() : request.getMark());
     }
     int kept = row.getCleanCount();
     if (statement.getKept() == 0

@@ -134,8 +134,8 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   /** Has the core's thread serve a user's call of so many bytes. False if too much is waiting. */
-  boolean offer(Consumer<Core> task, int bytes) {
-    return thread.offerCall(() -> task.accept(core()), bytes);
+  boolean offer(Consumer<Core> task, Runnable turnAway, int bytes) {
+    return thread.offerCall(() -> task.accept(core()), turnAway, bytes);
   }
 
   <T> CompletableFuture<T> ask(Function<Core, T> question) {
@@ -348,7 +348,10 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
       } else if (!message.getRecordsWanted().isEmpty() || !message.getRecordsSupplied().isEmpty()) {
         onRecords.accept(node, message);
       } else if (setting.isDone() && message.hasCall()) {
-        offer(running -> running.received(node, message), bytes.length);
+        offer(
+            running -> running.received(node, message),
+            () -> core().turnAway(node, message.getCall()),
+            bytes.length);
       } else if (setting.isDone()) {
         thread.offer(() -> core().received(node, message), bytes.length);
       }

@@ -31,6 +31,10 @@ import java.util.function.LongSupplier;
  * short turn at a time. So however many callers wait, an entry or a renewal waits behind one turn
  * of theirs.
  *
+ * <p>A loop that falls behind must get cheaper, and not dearer. So its steps, each of which makes
+ * entries and packets, move apart as they get slower. And it turns away the calls that have waited
+ * too long, which their callers will soon repeat (journal/bugs/cold-log-falls-behind.md).
+ *
  * <p>Invariant: one thread at a time runs the core. That is the loop's own, or one that has
  * borrowed the loop in {@link #executeHereIfIdle}.
  */
@@ -43,10 +47,21 @@ final class CoreThread implements Executor, AutoCloseable {
 
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** While tasks wait, they get this many times as long as a step took, up to a limit. */
+  private static final int TASKS_PER_STEP = 4;
+
+  private static final long LONGEST_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** Whatever cannot wait for so long must say when it is due. */
   private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final long CALLS_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Half of the time for which a follower waits for the leader's answer. */
+  static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** So few calls are soon served, however long a stall has kept them. */
+  static final int BACKLOG_CALLS = 128;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> calls = new LinkedBlockingQueue<>();
@@ -64,6 +79,7 @@ final class CoreThread implements Executor, AutoCloseable {
   private final StallWatch watch = new StallWatch();
   private volatile boolean running = true;
   private long steppedNanos;
+  private long spacingNanos = STEP_NANOS;
   private long idleNanos;
 
   /** How long the tasks' last slice took, which the sockets are owed. */
@@ -82,7 +98,7 @@ final class CoreThread implements Executor, AutoCloseable {
   }
 
   void start() {
-    loop.wake();
+    loop.execute(LoopPriority::raise);
   }
 
   /** Where the sockets belong whose handlers call {@link #runFromSocket}. */
@@ -153,9 +169,19 @@ final class CoreThread implements Executor, AutoCloseable {
     return admit(taskBytes, task, bytes, this);
   }
 
-  /** As {@link #offer}, for a caller's request, which other tasks may overtake. */
-  boolean offerCall(Runnable call, int bytes) {
-    boolean taken = admit(callBytes, call, bytes, calls::add);
+  /**
+   * As {@link #offer}, for a caller's request, which other tasks may overtake.
+   *
+   * @param turnAway runs instead, if the call has grown stale in a backlog
+   */
+  boolean offerCall(Runnable call, Runnable turnAway, int bytes) {
+    long sinceNanos = System.nanoTime();
+    Runnable either =
+        () -> {
+          boolean stale = System.nanoTime() - sinceNanos > STALE_NANOS;
+          (stale && calls.size() >= BACKLOG_CALLS ? turnAway : call).run();
+        };
+    boolean taken = admit(callBytes, either, bytes, calls::add);
     queueCallsTurn();
     return taken;
   }
@@ -225,7 +251,7 @@ final class CoreThread implements Executor, AutoCloseable {
 
   /** Lets a long task on this loop keep feeds and leases moving. */
   void stepIfDue() {
-    if (System.nanoTime() - steppedNanos >= STEP_NANOS) {
+    if (System.nanoTime() - steppedNanos >= spacingNanos) {
       stepNow();
     }
   }
@@ -268,7 +294,7 @@ final class CoreThread implements Executor, AutoCloseable {
     long startNanos = System.nanoTime();
     // What has come together shares the next step.
     steppedNanos = startNanos;
-    runFor(tasks, Integer.MAX_VALUE, STEP_NANOS);
+    runFor(tasks, Integer.MAX_VALUE, spacingNanos);
     stepNow();
     sliceNanos = steppedNanos - startNanos;
     readingSince = OptionalLong.empty();
@@ -282,8 +308,11 @@ final class CoreThread implements Executor, AutoCloseable {
   }
 
   private void stepNow() {
+    long startNanos = System.nanoTime();
     idleNanos = Math.min(SLEEP_NANOS, step.getAsLong());
     steppedNanos = System.nanoTime();
+    spacingNanos =
+        Math.clamp(TASKS_PER_STEP * (steppedNanos - startNanos), STEP_NANOS, LONGEST_SPACING_NANOS);
     watch.stepped();
   }
 }

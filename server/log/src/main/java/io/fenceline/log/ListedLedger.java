@@ -22,6 +22,7 @@ record ListedLedger(WorkingState state, CoreHost host, Ledger ledger) implements
                 answer.completeExceptionally(replaced());
               }
             },
+            () -> answer.completeExceptionally(replaced()),
             0);
     return taken ? answer : CompletableFuture.failedFuture(replaced());
   }

@@ -366,12 +366,17 @@ public final class LogNode implements Service, AutoCloseable {
   private CompletableFuture<Reply> call(Call.Builder builder) {
     Call call = builder.build();
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    if (!host.offer(core -> core.call(call, reply::complete), call.getSerializedSize())) {
-      Rejection rejection =
-          stopped.get()
-              ? Requests.rejection(Rejection.Kind.KIND_UNAVAILABLE, "this node has stopped")
-              : Requests.rejection(Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting");
-      reply.complete(Reply.newBuilder().setRejection(rejection).build());
+    Runnable turnAway =
+        () -> {
+          Rejection why =
+              stopped.get()
+                  ? Requests.rejection(Rejection.Kind.KIND_UNAVAILABLE, "this node has stopped")
+                  : Requests.rejection(
+                      Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting");
+          reply.complete(Reply.newBuilder().setRejection(why).build());
+        };
+    if (!host.offer(core -> core.call(call, reply::complete), turnAway, call.getSerializedSize())) {
+      turnAway.run();
     }
     return reply;
   }

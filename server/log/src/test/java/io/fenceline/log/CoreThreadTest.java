@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -52,12 +57,12 @@ class CoreThreadTest {
   void callsAreLimitedByTheirBytesAndGiveThemBack() {
     try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
       int third = (int) (CoreThread.OFFERED_BYTES / 3);
-      assertThat(IntStream.range(0, 3).mapToObj(_ -> thread.offerCall(() -> {}, third)).toList())
+      assertThat(IntStream.range(0, 3).mapToObj(_ -> thread.offerCall(() -> {}, () -> {}, third)).toList())
           .containsExactly(true, true, false);
       assertThat(thread.offer(() -> {}, third)).as("other nodes' messages count apart").isTrue();
 
       thread.start();
-      await().until(() -> thread.offerCall(() -> {}, 2 * third));
+      await().until(() -> thread.offerCall(() -> {}, () -> {}, 2 * third));
     }
   }
 
@@ -93,7 +98,7 @@ class CoreThreadTest {
       });
 
       assertThat(fatal.join()).hasMessage("impossible");
-      assertThat(thread.offerCall(() -> {}, 0)).isFalse();
+      assertThat(thread.offerCall(() -> {}, () -> {}, 0)).isFalse();
     }
   }
 
@@ -145,6 +150,72 @@ class CoreThreadTest {
   }
 
   @Test
+  void staleCallsAreTurnedAwayUntilTheBacklogIsShort() {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      List<Integer> served = new CopyOnWriteArrayList<>();
+      List<Integer> refused = new CopyOnWriteArrayList<>();
+      List<Integer> callers = IntStream.range(0, CoreThread.BACKLOG_CALLS + 50).boxed().toList();
+      for (int caller : callers) {
+        thread.offerCall(() -> served.add(caller), () -> refused.add(caller), 0);
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(CoreThread.STALE_NANOS).plusMillis(1));
+      thread.start();
+
+      await().atMost(Duration.ofSeconds(30)).until(() -> served.contains(callers.getLast()));
+      assertThat(refused).isEqualTo(callers.subList(0, 50));
+      assertThat(served).isEqualTo(callers.subList(50, callers.size()));
+    }
+  }
+
+  @Test
+  void slowStepsMoveApart() {
+    AtomicInteger steps = new AtomicInteger();
+    LongSupplier step =
+        () -> {
+          steps.incrementAndGet();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(15));
+          return Long.MAX_VALUE;
+        };
+    try (CoreThread thread = new CoreThread(step, _ -> {})) {
+      AtomicLong workedNanos = new AtomicLong();
+      for (int task = 0; task < 200; task++) {
+        thread.execute(() -> {
+          long startNanos = System.nanoTime();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3));
+          workedNanos.addAndGet(System.nanoTime() - startNanos);
+        });
+      }
+      CompletableFuture<Integer> stepped = thread.submit(steps::get);
+      thread.start();
+
+      // A step for each task would make 200. A slower machine works longer, and so may step more.
+      assertThat(stepped.join()).isLessThan(10 + (int) (workedNanos.get() / 10_000_000));
+    }
+  }
+
+  @Test
+  void itsLoopHasPriorityWhereThatIsAllowedAndPassesNoneOn() throws Exception {
+    int usual = nice();
+    // It only warns if it may not.
+    Process probe =
+        new ProcessBuilder("nice", "-n", "" + (LoopPriority.NICE - usual), "nice").start();
+    int allowed = Integer.parseInt(probe.inputReader().readLine());
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      thread.start();
+      FutureTask<Integer> child = new FutureTask<>(CoreThreadTest::nice);
+
+      assertThat(thread.loop().submit(CoreThreadTest::nice).get()).isEqualTo(allowed);
+      thread.loop().execute(() -> Thread.ofPlatform().start(child));
+      assertThat(child.get()).isEqualTo(Math.max(allowed, 0));
+    }
+  }
+
+  private static int nice() throws IOException {
+    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+  }
+
+  @Test
   void aRenewalWaitsBehindOneTurnOfCallersWhoKeepTheirOrder() {
     try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
       List<Integer> served = new CopyOnWriteArrayList<>();
@@ -155,6 +226,7 @@ class CoreThreadTest {
               Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
               served.add(caller);
             },
+            () -> {},
             0);
       }
       CompletableFuture<Integer> servedBeforeRenewal = thread.submit(served::size);

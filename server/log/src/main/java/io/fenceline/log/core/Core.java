@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.feed.AgentConnection;
+import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
@@ -214,6 +215,13 @@ public final class Core {
           reply ->
               versions.send(node, PeerMessage.newBuilder().setReply(Calls.forPeer(id, reply))));
     }
+  }
+
+  /** Tells another node that its call will not be served. */
+  public void turnAway(String node, Call call) {
+    stages.overloaded();
+    Reply refusal = Reply.newBuilder().setRejection(Intake.AT_CAPACITY).build();
+    versions.send(node, PeerMessage.newBuilder().setReply(Calls.forPeer(call.getId(), refusal)));
   }
 
   public void received(AgentConnection link, FromAgent message) {

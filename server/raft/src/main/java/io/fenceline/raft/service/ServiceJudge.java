@@ -258,9 +258,14 @@ public final class ServiceJudge {
     }
     boolean settling = nowMillis - electedMillis < SETTLING_MILLIS;
     Verdict verdict = null;
+    boolean lost = !trial.grounds().isEmpty();
     for (Ground ground : trial.grounds()) {
-      if (result == null || !wins(rival, ground, result, trial.bytes())) {
+      if (result == null || !wins(rival, ground, result)) {
         winningSinceMillis.remove(ground, rival);
+        continue;
+      }
+      lost = false;
+      if (!carriedEnough(trial, ground)) {
         continue;
       }
       long sinceMillis = winningSinceMillis.row(ground).computeIfAbsent(rival, _ -> nowMillis);
@@ -269,11 +274,23 @@ public final class ServiceJudge {
         verdict = new Verdict(ground, Set.copyOf(winningSinceMillis.row(ground).keySet()));
       }
     }
-    boolean lost = !trial.grounds().isEmpty() && !winningSinceMillis.containsColumn(rival);
-    boolean unhurried = lost || trial.grounds().equals(Set.of(Ground.AWAY));
     nextTrialMillis.put(
-        rival, nowMillis + (unhurried ? LONG_TRIAL_PAUSE_MILLIS : TRIAL_PAUSE_MILLIS));
+        rival,
+        nowMillis + pauseMillis(trial, result, lost && !winningSinceMillis.containsColumn(rival)));
     return Optional.ofNullable(verdict);
+  }
+
+  /**
+   * The first trial of a dead link may be lost only because the wait has yet to reach the margin.
+   * The next one then begins once it has.
+   */
+  private static long pauseMillis(Running trial, @Nullable Result result, boolean lost) {
+    if (lost && result != null && trial.grounds().contains(Ground.CLOGGED)) {
+      return Math.clamp(2 * result.millis(), TRIAL_PAUSE_MILLIS, LONG_TRIAL_PAUSE_MILLIS);
+    }
+    return lost || trial.grounds().equals(Set.of(Ground.AWAY))
+        ? LONG_TRIAL_PAUSE_MILLIS
+        : TRIAL_PAUSE_MILLIS;
   }
 
   private boolean stands(Ground ground) {
@@ -311,34 +328,38 @@ public final class ServiceJudge {
     };
   }
 
-  /** A trial sends to one node fewer than a leader does, which in a log of three is half. */
-  private boolean wins(Member rival, Ground ground, Result result, int trialBytes) {
+  /**
+   * If the backlog has outgrown a trial, winning it proves nothing either way. A trial sends to one
+   * node fewer than a leader does, which in a log of three is half.
+   */
+  private boolean carriedEnough(Running trial, Ground ground) {
+    return 2L * trial.bytes() + (ground == Ground.SLOW ? FITFUL_BYTES : 0)
+        >= Math.min(backlog(ground), MAX_TRIAL_BYTES);
+  }
+
+  private boolean wins(Member rival, Ground ground, Result result) {
     long loadedMillis = result.millis() * Math.max(1, backlog(ground) / MAX_TRIAL_BYTES);
-    boolean fair =
-        2L * trialBytes + (ground == Ground.SLOW ? FITFUL_BYTES : 0)
-            >= Math.min(backlog(ground), MAX_TRIAL_BYTES);
     // Or the successor would soon be found wanting in its turn.
     boolean noWorse = result.millis() <= Math.max(FAR_MILLIS, 2 * service.roundTripMillis());
-    return fair
-        && switch (ground) {
-          case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 3 * loadedMillis;
-          case STUCK ->
-              service.proposals().millis()
-                  > Math.min(STUCK_MILLIS + 4 * service.delayMillisUnder(rival), HUNG_MILLIS)
-                      + 3 * loadedMillis;
-          case HUNG -> outpaces(rival, (double) service.pace().hungMillis(), loadedMillis, result);
-          case SLOW ->
-              result.pausedPercent() <= FED_PERCENT
-                  && outpaces(rival, delayMillis.get(), loadedMillis, result);
-          case BEHIND -> noWorse;
-          case STARVED -> noWorse && result.pausedPercent() <= FED_PERCENT;
-          case FAR -> service.roundTripMillis() > FAR_MILLIS + 2 * result.millis();
-          case AWAY ->
-              noWorse
-                  && result.pausedPercent() < STARVED_PERCENT
-                  && service.followers().stream()
-                      .anyMatch(each -> each.preferred() && each.member().equals(rival));
-        };
+    return switch (ground) {
+      case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 3 * loadedMillis;
+      case STUCK ->
+          service.proposals().millis()
+              > Math.min(STUCK_MILLIS + 4 * service.delayMillisUnder(rival), HUNG_MILLIS)
+                  + 3 * loadedMillis;
+      case HUNG -> outpaces(rival, (double) service.pace().hungMillis(), loadedMillis, result);
+      case SLOW ->
+          result.pausedPercent() <= FED_PERCENT
+              && outpaces(rival, delayMillis.get(), loadedMillis, result);
+      case BEHIND -> noWorse;
+      case STARVED -> noWorse && result.pausedPercent() <= FED_PERCENT;
+      case FAR -> service.roundTripMillis() > FAR_MILLIS + 2 * result.millis();
+      case AWAY ->
+          noWorse
+              && result.pausedPercent() < STARVED_PERCENT
+              && service.followers().stream()
+                  .anyMatch(each -> each.preferred() && each.member().equals(rival));
+    };
   }
 
   private boolean outpaces(Member rival, double waitMillis, long loadedMillis, Result result) {

@@ -61,6 +61,28 @@ class ServiceJudgeTest {
     assertGoes(Ground.CLOGGED, 500, 600);
   }
 
+  /** Each follower has its own backlog, and which of them completes the majority varies. */
+  @Test
+  void aBacklogThatVariesGivesSuchALeaderNoMoreTime() {
+    links = _ -> new Wait(now, now % 100 < 50 ? 40 : 400);
+    rivals = _ -> new Result(2, 0, 1);
+    assertGoes(Ground.CLOGGED, 500, 750);
+  }
+
+  @Test
+  void norDoesAFirstTrialThatEndsBeforeTheWaitIsLongEnough() {
+    links = _ -> new Wait(now, 500);
+    rivals = _ -> new Result(25, 0, 1);
+    assertGoes(Ground.CLOGGED, 500, 700);
+  }
+
+  @Test
+  void onlyTrialsThatCarryTheBacklogCanWin() {
+    links = _ -> new Wait(now, now % 175 < 100 ? 40 : 4_000);
+    rivals = trial -> trial.bytes() > 600 ? null : new Result(20, 0, 1);
+    assertThat(run(TEN_MINUTES)).isEmpty();
+  }
+
   @Test
   void aMinorityThatCannotReachItOrIsFarChangesNothing() {
     links = follower -> follower < 2 ? Wait.NONE : Wait.ENDLESS;

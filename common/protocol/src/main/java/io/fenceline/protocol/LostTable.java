@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -61,9 +63,17 @@ public final class LostTable {
     position = origin.getPosition();
   }
 
-  /** Writes a table, whose cells are numbered as in a feed. */
+  /** A table's cells, which are numbered as in a feed. */
+  public interface Cells extends IntUnaryOperator {
+    /** The first cell from here on that may be other than 0, or the end if there is none. */
+    default int skipZeroes(int from, int end) {
+      return from;
+    }
+  }
+
+  /** Writes a whole table. */
   public static void write(
-      Path file, TicketTags of, long position, int grants, int apps, IntUnaryOperator values)
+      Path file, TicketTags of, long position, int grants, int apps, Cells values)
       throws IOException {
     NodeState.Builder origin =
         NodeState.newBuilder().setCluster(of.cluster()).setPosition(position);
@@ -82,9 +92,10 @@ public final class LostTable {
       write(out, TablePart.newBuilder().setGrantCount(grants).setAppCount(apps).build());
       for (long first = -apps; first < grants; first += PART_CELLS) {
         CellPacker packer = new CellPacker();
-        for (int cell = (int) first, end = (int) Math.min(grants, first + PART_CELLS);
+        int end = (int) Math.min(grants, first + PART_CELLS);
+        for (int cell = values.skipZeroes((int) first, end);
             cell < end;
-            cell++) {
+            cell = values.skipZeroes(cell + 1, end)) {
           packer.add(cell, values.applyAsInt(cell));
         }
         write(out, TablePart.newBuilder().setPacked(packer.pack()).build());
@@ -94,15 +105,17 @@ public final class LostTable {
     DurableFiles.publish(partial, file);
   }
 
-  /** Adds feeds that go on from the file's end with no gap, and syncs it. */
-  public static void append(Path file, List<Feed> feeds) throws IOException {
-    try (var out =
-        new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
+  /** Adds feeds that go on from the file's end with no gap, syncs it, and returns its length. */
+  public static long append(Path file, List<Feed> feeds) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.APPEND)) {
+      var out = new BufferedOutputStream(Channels.newOutputStream(channel));
       for (Feed feed : feeds) {
         write(out, feed);
       }
+      out.flush();
+      channel.force(false);
+      return channel.size();
     }
-    DurableFiles.sync(file);
   }
 
   private static void write(OutputStream out, MessageLite message) throws IOException {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -15,6 +16,9 @@ final class GuardListener implements AutoCloseable {
   private static final long STACK_BYTES = 256 * 1024;
   private static final long RETRY_NANOS = 1_000_000;
 
+  /** Closing ends the wait, so a shorter one would only wake the thread for nothing. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
   private final InodeWatch name;
   private final LocalSocket socket;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -22,6 +26,7 @@ final class GuardListener implements AutoCloseable {
 
   GuardListener(HostDirectory directory, Consumer<LocalSocket> serveGuard) throws IOException {
     socket = listen(directory, directory.listener());
+    socket.setPatience(PATIENCE);
     name = new InodeWatch(directory.listener());
     Thread.ofPlatform()
         .name("fenceline-door")

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
@@ -66,7 +67,7 @@ final class RecoveredLog {
   }
 
   static Path fileOf(Table table, Path directory) {
-    return directory.resolve("lost-table-%016x".formatted(table.cluster()));
+    return directory.resolve("lost-table-" + HexFormat.of().toHexDigits(table.cluster()));
   }
 
   /**
@@ -83,8 +84,7 @@ final class RecoveredLog {
     if (tags == null || position <= 0 || (grants | apps) < 0) {
       return 0;
     }
-    int generation = tags.earlier().size();
-    IntUnaryOperator cells = cell -> evidence(table, cell, generation);
+    Evidence cells = new Evidence(table, tags.earlier().size());
     try {
       synchronized (BEING_WRITTEN.intern(file)) {
         if (!isOwn && Files.exists(file) && !addsNothingTo(cells, file)) {
@@ -141,16 +141,24 @@ final class RecoveredLog {
   }
 
   /** Damage proves nothing, and an earlier recovery's hold is part of this one's. */
-  private static int evidence(Table table, int cell, int generation) {
-    int value = table.epoch(cell);
-    if (value != 0 && !Table.isPossible(value, table.highestEpoch(), table.highestTurns())) {
-      if (table.position() < 0) {
-        throw new UncheckedIOException(new IOException("the table was closed meanwhile"));
-      }
-      return 0;
+  private record Evidence(Table table, int generation) implements LostTable.Cells {
+    @Override
+    public int skipZeroes(int from, int end) {
+      return table.skipZeroes(from, end);
     }
-    return cell >= 0 && CarriedCells.isUnconfirmed(value, generation)
-        ? CellValues.freed(value)
-        : value;
+
+    @Override
+    public int applyAsInt(int cell) {
+      int value = table.epoch(cell);
+      if (value != 0 && !Table.isPossible(value, table.highestEpoch(), table.highestTurns())) {
+        if (table.position() < 0) {
+          throw new UncheckedIOException(new IOException("the table was closed meanwhile"));
+        }
+        return 0;
+      }
+      return cell >= 0 && CarriedCells.isUnconfirmed(value, generation)
+          ? CellValues.freed(value)
+          : value;
+    }
   }
 }

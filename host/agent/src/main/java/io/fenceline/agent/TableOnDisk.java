@@ -33,7 +33,10 @@ final class TableOnDisk implements AutoCloseable {
   private static final long BYTES_BESIDE_A_FEED = 256;
 
   /** The feeds are folded into the table once they are longer than it, and than this. */
-  private static final long LEAST_BYTES_TO_FOLD = 1 << 20;
+  private static final long LEAST_BYTES_TO_FOLD = 4 << 20;
+
+  /** And than a byte for so many grants, since folding reads them all, however few are revoked. */
+  private static final int GRANTS_A_BYTE = 64;
 
   private final Table table;
   private final Path directory;
@@ -108,12 +111,11 @@ final class TableOnDisk implements AutoCloseable {
       makesDirectory = false;
     }
     Path file = RecoveredLog.fileOf(table, directory);
-    if (!next.isEmpty()) {
-      LostTable.append(file, next);
-    }
-    if (savedThrough < wanted || (!next.isEmpty() && Files.size(file) > foldAtBytes)) {
+    boolean isLong = !next.isEmpty() && LostTable.append(file, next) > foldAtBytes;
+    if (savedThrough < wanted || isLong) {
       savedThrough = RecoveredLog.write(table, file, savedThrough > 0);
-      foldAtBytes = savedThrough == 0 ? 0 : 2 * Files.size(file) + LEAST_BYTES_TO_FOLD;
+      long leastBytes = Math.max(LEAST_BYTES_TO_FOLD, table.grants() / GRANTS_A_BYTE);
+      foldAtBytes = savedThrough == 0 ? 0 : 2 * Files.size(file) + leastBytes;
     }
   }
 

@@ -44,8 +44,11 @@ public final class AgentCore {
   /** A tick that a feed has caused does the chores this much early, which saves a wake-up. */
   private static final long EARLY_CHORES_NANOS = 15 * MILLIS;
 
-  /** In a storm they wait this much longer for such a tick. */
-  private static final long LATE_CHORES_NANOS = 30 * MILLIS;
+  /**
+   * In a storm they wait for such a tick, up to this far apart. {@link Nodes} takes 100 ms for a
+   * pause.
+   */
+  private static final long STORM_SLEEP_NANOS = 95 * MILLIS;
 
   /** Feeds alone change nothing about the parents that cannot wait for this long. */
   private static final long PARENTS_NANOS = 20 * MILLIS;
@@ -71,6 +74,7 @@ public final class AgentCore {
 
   private long amendAtNanos = LONG_AGO;
   private long choresAtNanos = LONG_AGO;
+  private long choresDoneNanos = LONG_AGO;
   private long parentsAtNanos = LONG_AGO;
   private long subscribedNanos = LONG_AGO;
   private long avoidAtNanos = LONG_AGO;
@@ -370,14 +374,17 @@ public final class AgentCore {
   /** Returns when there will be more to do. */
   private long doChores(long now) throws IOException {
     if (now + EARLY_CHORES_NANOS >= choresAtNanos) {
-      choresAtNanos = Math.max(now - LATE_CHORES_NANOS, choresAtNanos) + CHORES_NANOS;
+      choresAtNanos = Math.max(now - EARLY_CHORES_NANOS, choresAtNanos) + CHORES_NANOS;
+      choresDoneNanos = now;
       tableChores.beginRound();
       if (guards.discover()) {
         return now;
       }
     }
-    long lateNanos = reporter.isInStorm(now) ? LATE_CHORES_NANOS : 0;
-    return tableChores.step() ? now : choresAtNanos + lateNanos;
+    if (tableChores.step()) {
+      return now;
+    }
+    return reporter.isInStorm(now) ? choresDoneNanos + STORM_SLEEP_NANOS : choresAtNanos;
   }
 
   private void chooseParents(long now) {

@@ -71,7 +71,7 @@ final class AgentLease {
   /** Asks now if that is due within this long, as long as that keeps to its beat. */
   void renewIfDueWithin(long nanos, long nowNanos) {
     long periodNanos = terms.leaseNanos() / LinkTimings.RENEWALS_PER_LEASE;
-    if (renewAtNanos - nowNanos <= Math.min(nanos, periodNanos / 4)) {
+    if (renewAtNanos - nowNanos <= Math.min(nanos, periodNanos / 3)) {
       renewAtNanos = Math.min(renewAtNanos, nowNanos);
     }
   }

@@ -57,6 +57,9 @@ final class GuardSet {
   /** The agent polls throughout an offer of leases, so a few guards get theirs close together. */
   private static final long SPREAD_PER_GUARD_NANOS = 250_000;
 
+  /** So many are all woken at once, which spares the agent a wake-up of its own. */
+  private static final int UNSPREAD_GUARDS = 32;
+
   private static final int MAX_ENROLMENTS = 64;
 
   /** Keeps a report small, however many guards hold revokes back. */
@@ -172,7 +175,9 @@ final class GuardSet {
     boolean routine =
         sinceLast >= 2 * LinkTimings.OFFER_SPREAD_NANOS && sinceLast <= 2 * periodNanos;
     long spreadNanos =
-        Math.min(byId.size() * SPREAD_PER_GUARD_NANOS, LinkTimings.OFFER_SPREAD_NANOS);
+        byId.size() <= UNSPREAD_GUARDS
+            ? 1
+            : Math.min(byId.size() * SPREAD_PER_GUARD_NANOS, LinkTimings.OFFER_SPREAD_NANOS);
     boolean offered = renewed;
     for (GuardState guard : byId.values()) {
       if (guard.offerLease(table.position(), table.leaseSerial() + 1) || (renewed && !routine)) {
@@ -398,7 +403,7 @@ final class GuardSet {
       work = work.subList(0, MAX_WORK_LISTED);
     }
     Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
-    report.addAllOpenWork(work);
+    work.forEach(report::addOpenWork);
     assert acknowledged <= table.position() && through <= table.position()
         : "reported beyond the table";
     int room = MAX_HELD_LISTED;

@@ -285,7 +285,9 @@ final class Holds {
     takenLapsedNanos = lapsedNanos;
     if (holds.isEmpty()) {
       staleCells.clear();
-      lifted.clear();
+      if (!lifted.isEmpty()) {
+        lifted.clear();
+      }
     }
     return stopped;
   }

@@ -59,9 +59,12 @@ final class Reporter {
     return Math.max(cycleNanos, nowNanos - fedNanos) < STORM_SPACING_NANOS;
   }
 
-  /** How soon another report is expected, if one is about to leave in a storm; else zero. */
+  /**
+   * By when another report is expected, if one is about to leave in a storm; else zero. Rounds are
+   * uneven, so it allows for one that takes twice as long as the last.
+   */
   long nanosUntilNextAnswer() {
-    return owedToPrimary && cycleNanos < STORM_SPACING_NANOS ? cycleNanos : 0;
+    return owedToPrimary && cycleNanos < STORM_SPACING_NANOS ? 2 * cycleNanos : 0;
   }
 
   /** Returns when it next has something to send, if nothing changes. */

@@ -6,7 +6,7 @@ import java.io.IOException;
 
 /** Checks the table's cells, and packs them, in steps so short that no report waits for one. */
 final class TableChores {
-  /** The whole table is checked once in this many rounds: 100 s. */
+  /** The whole table is checked once in this many rounds: 100 s, or up to 190 s in a storm. */
   private static final int ROUNDS_A_PASS = 2_000;
 
   private static final int LEAST_CELLS = 256;

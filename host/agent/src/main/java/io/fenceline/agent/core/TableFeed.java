@@ -33,12 +33,24 @@ final class TableFeed {
     if (feed.getThrough() <= table.position()) {
       return false;
     }
-    for (int i = 0; i < feed.getCellsCount(); i++) {
-      table.raise(feed.getCells(i), feed.getEpochs(i));
-    }
+    raiseListed(feed, table);
     raise(runs, table);
     table.advance(feed.getThrough(), feed.getDigest());
     return true;
+  }
+
+  private static void raiseListed(Feed feed, TableWriter table) throws IOException {
+    int changes = feed.getCellsCount();
+    int[] cells = new int[Math.min(changes, TableWriter.BATCH)];
+    int[] epochs = new int[cells.length];
+    for (int first = 0; first < changes; first += cells.length) {
+      int count = Math.min(cells.length, changes - first);
+      for (int i = 0; i < count; i++) {
+        cells[i] = feed.getCells(first + i);
+        epochs[i] = feed.getEpochs(first + i);
+      }
+      table.raise(cells, epochs, count);
+    }
   }
 
   /** Applies one part of a whole table; true if the position moved. */
@@ -116,6 +128,9 @@ final class TableFeed {
 
   private static List<RunReader> unpack(PackedCells packed, int grants, int apps)
       throws BadMessage {
+    if (packed.getRunsCount() == 0) {
+      return List.of();
+    }
     List<RunReader> runs;
     try {
       runs = RunReader.of(packed);

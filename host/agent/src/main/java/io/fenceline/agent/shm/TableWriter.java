@@ -259,6 +259,21 @@ public final class TableWriter {
   /** The same for up to {@link #BATCH} distinct cells, at a fraction of the cost for each. */
   public void raise(int[] batch, int count, int epoch) throws IOException {
     cells.prefetch(batch, count);
+    raiseFetched(batch, 0, count, epoch);
+  }
+
+  /**
+   * Raises up to {@link #BATCH} cells in order, each to its own value. A feed's cells are cold and
+   * far apart, so fetching them one by one would take several times as long as the rest.
+   */
+  public void raise(int[] batch, int[] epochs, int count) throws IOException {
+    cells.prefetch(batch, count);
+    for (int i = 0; i < count; i++) {
+      raiseFetched(batch, i, i + 1, epochs[i]);
+    }
+  }
+
+  private void raiseFetched(int[] batch, int from, int end, int epoch) throws IOException {
     int highestBefore = highestEpoch;
     int turnsBefore = highestTurns;
     if (CellValues.count(epoch) > highestEpoch) {
@@ -276,7 +291,7 @@ public final class TableWriter {
     long riseScrubbed = 0;
     int code = cells.codeOf(epoch);
     long fromZero = weight(epoch);
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < end; i++) {
       long step = fromZero;
       if (!cells.raiseFromZero(batch[i], code)) {
         int old = cells.raise(batch[i], epoch, isSound, grants);

@@ -68,6 +68,9 @@ abstract class OnMemoryHost {
   /** The connections that the agent has ended in this step. */
   final List<Integer> closing = new ArrayList<>();
 
+  /** How often the agent has woken with nothing to read. */
+  int timerTicks;
+
   TableWriter table;
   AgentCore agent;
 
@@ -76,6 +79,7 @@ abstract class OnMemoryHost {
   private int discovered;
   private int slotIds;
   private long tickAtNanos;
+  private boolean asleep;
 
   @BeforeEach
   void start() throws IOException {
@@ -118,7 +122,9 @@ abstract class OnMemoryHost {
       closing.forEach(agent::disconnected);
       closing.clear();
       if (heard || hostNanos >= tickAtNanos) {
+        timerTicks += heard || !asleep ? 0 : 1;
         tickAtNanos = hostNanos + agent.tick();
+        asleep = tickAtNanos > hostNanos;
       }
       components.forEach(Component::step);
       logNanos += MILLIS;

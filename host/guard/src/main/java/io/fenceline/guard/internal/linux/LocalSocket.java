@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,14 @@ public record LocalSocket(Descriptor descriptor) implements AutoCloseable {
       address.bytes.putShort(0, AF_UNIX);
       address.bytes.put(2, name.getBytes(UTF_8));
       return call.call(descriptor.number(), address.address(), address.bytes.capacity(), 0) == 0;
+    }
+  }
+
+  /** Sets how long {@link #accept} and {@link #receive} wait. */
+  public void setPatience(Duration patience) {
+    try (NativeBuffer time = new NativeBuffer(16)) {
+      time.bytes.putLong(0, patience.toSeconds()).putLong(8, patience.toNanosPart() / 1_000);
+      Linux.SETSOCKOPT.call(descriptor.number(), SOL_SOCKET, SO_RCVTIMEO, time.address(), 16, 0);
     }
   }
 

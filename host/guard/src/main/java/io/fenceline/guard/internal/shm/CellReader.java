@@ -47,6 +47,27 @@ final class CellReader {
     return cell < 0 ? wide(cell) : isPacked(cell) ? packed(cell) : wideUnlessPacked(cell);
   }
 
+  /** The first cell from here on that may be other than 0, or the end if there is none. */
+  int skipZeroes(int from, int end) {
+    int beyond = from >= 0 && isPacked(from) ? Math.max(from, Math.min(packedSeen, end)) : from;
+    long grant = from;
+    while (grant < beyond) {
+      long offset = offsetOfWord((int) grant);
+      long word = PackedWords.decode(memory.getLongVolatile(offset), offset, salt);
+      if (!PackedWords.hasCodes(word)) {
+        break;
+      }
+      int place = (int) grant - PackedWords.CELLS * PackedWords.wordOf((int) grant);
+      long rest = word >>> (PackedWords.CODE_BITS * place);
+      if (rest != 0) {
+        grant += Long.numberOfTrailingZeros(rest) / PackedWords.CODE_BITS;
+        break;
+      }
+      grant += PackedWords.CELLS - place;
+    }
+    return (int) Math.min(grant, beyond);
+  }
+
   /** The agent packs a cell before it reuses its place, so this looks in the opposite order. */
   private int wideUnlessPacked(int grant) {
     int wide = wide(grant);

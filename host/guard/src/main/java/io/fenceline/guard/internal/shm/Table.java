@@ -348,6 +348,11 @@ public final class Table {
     return cells.value(cell);
   }
 
+  /** The first cell from here on whose epoch may be other than 0, or the end if there is none. */
+  public int skipZeroes(int from, int end) {
+    return cells.skipZeroes(from, end);
+  }
+
   public long word(long offset, long max) {
     return CheckedWords.read(memory, offset, generation, max);
   }

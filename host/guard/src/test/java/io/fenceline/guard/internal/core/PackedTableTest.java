@@ -100,9 +100,43 @@ class PackedTableTest {
         writer.advance(step, step);
         writer = random.nextInt(50) == 0 ? TableWriter.adopt(memory, storage) : writer;
         assertThat(cells()).isEqualTo(Arrays.copyOf(expected, writer.grants()));
+        assertThat(cellsNotSkipped()).isEqualTo(cells());
       }
       assertThat(writer.hasCellsToPack()).isFalse();
     }
+  }
+
+  private int[] cellsNotSkipped() {
+    int[] cells = new int[table.grants()];
+    for (int first = 0, end; first < cells.length; first = end) {
+      end = Math.min(cells.length, first + 1 + first % 101);
+      for (int at = table.skipZeroes(first, end); at < end; at = table.skipZeroes(at + 1, end)) {
+        cells[at] = table.epoch(at);
+      }
+    }
+    return cells;
+  }
+
+  @Test
+  void aWalkOverAPackedTableSkipsItsZeroesAndNoDamage() throws IOException {
+    create(GRANTS, GRANTS);
+    packAll();
+    writer.raise(1_000, 1);
+    memory.setLongRelease(TableLayout.firstWord(memory.byteSize()) + 200 * Long.BYTES, 0);
+
+    assertThat(IntStream.of(-1, 0, 1_000, 1_001, 1_407).map(from -> table.skipZeroes(from, GRANTS)))
+        .containsExactly(-1, 1_000, 1_000, 1_400, GRANTS);
+  }
+
+  @Test
+  void aBatchMayRaiseOneCellSeveralTimes() throws IOException {
+    create(GRANTS, GRANTS);
+    packAll();
+
+    writer.raise(new int[] {5, 5, 6, 5, -1}, new int[] {1, 2, 2, 1, 3}, 5);
+
+    assertThat(IntStream.of(5, 6, -1).map(table::epoch)).containsExactly(2, 2, 3);
+    writer.scrub(Integer.MAX_VALUE);
   }
 
   @Test

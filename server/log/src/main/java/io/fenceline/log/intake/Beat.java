@@ -53,10 +53,7 @@ public final class Beat {
   /** Takes what sends a request on. */
   public void add(int weight, Runnable release) {
     waiting.add(release);
-    if (weight >= HEAVY) {
-      hurried = true;
-      flush();
-    }
+    hurried |= weight >= HEAVY;
   }
 
   /** Takes whether all that was released has been applied, and its seals proposed. */

@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ record KeyGenerations(Rows rows, byte family, long keysPerGeneration) {
       rows.deleteRange(Rows.key(family, next - 2), Rows.key(family, next - 1));
     }
     return count + 1;
+  }
+
+  /** The part of a hash by which it is told from others. */
+  static ByteString significant(ByteString hash) {
+    return hash.substring(0, Math.min(hash.size(), HASH_BYTES));
   }
 
   private int generation(long count) {

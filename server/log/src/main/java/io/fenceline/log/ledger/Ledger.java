@@ -272,7 +272,13 @@ public final class Ledger {
         found(entry.getFound());
         recoveries.payAfterRestore(owed -> applyOwed(owed, entry.getFound().getAt()));
       }
-      case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
+      case REQUEST -> {
+        if (entry.getRequest().getGrantsCount() > 0) {
+          grantEach(entry.getRequest(), ahead, answer, answered);
+        } else {
+          request(entry.getRequest(), ahead, answer, answered);
+        }
+      }
       case REGISTRY -> {
         registry.apply(entry.getRegistry());
         migration.registryChanged();
@@ -577,6 +583,19 @@ public final class Ledger {
         number -> number < numbers.pinned() || CellValues.isHeld(epochs.cells().get(number)));
   }
 
+  /** None of them sees the rows that another has written, so each is of another patient. */
+  private void grantEach(
+      OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
+    OrderedRequest.Builder alone = OrderedRequest.newBuilder().setOrdered(ordered.getOrdered());
+    for (int i = 0; i < ordered.getGrantsCount(); i++) {
+      Answer.Builder own = Answer.newBuilder();
+      request(alone.setRequest(ordered.getGrants(i)).build(), ahead.ofGrant(i), own, answered);
+      if (answered) {
+        answer.addEach(own);
+      }
+    }
+  }
+
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
 
@@ -597,7 +616,7 @@ public final class Ledger {
       }
       return;
     }
-    CallRow earlier = calls.earlier(request);
+    CallRow earlier = ahead.isFirstCopy(request, rows, calls) ? null : calls.earlier(request);
     if (earlier != null) {
       if (answered) {
         answer.setRepeated(true);

@@ -13,6 +13,7 @@ import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ public final class ReadAhead {
   private final @Nullable GrantRow[] grants;
   private final @Nullable Patient[] patients;
   private final @Nullable HashedKey[] unusedKeys;
+
+  /** For each of the entry's requests, whether its call had a key that was unused. */
+  private final BitSet unusedCalls = new BitSet(0);
+
   private final AsOf asOf;
 
   private ReadAhead(int items, AsOf asOf) {
@@ -75,6 +80,7 @@ public final class ReadAhead {
     Request request = entry.getRequest().getRequest();
     return Requests.isFed(request)
         || request.hasGrant()
+        || entry.getRequest().getGrantsCount() > 0
         || request.hasWriteConsents()
         || Requests.isRead(request)
         || entry.hasTidy();
@@ -88,14 +94,14 @@ public final class ReadAhead {
       IdempotencyKeys keys,
       CallKeys calls,
       AsOf asOf) {
-    Request request = entry.getRequest().getRequest();
-    if (!request.getCallKey().isEmpty()) {
-      // It is read again in its turn, but then from the kernel's cache.
-      calls.generations().get(request.getCallKey().toByteArray(), asOf.keyedCalls());
-    }
+    List<Request> requests = Requests.of(entry.getRequest());
+    Request request = requests.size() == 1 ? requests.getFirst() : asOneBatch(requests);
     List<Target> targets =
         entry.hasTidy() ? Tidying.targets(entry.getTidy()) : Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
+    for (int i = 0; i < requests.size(); i++) {
+      ahead.unusedCalls.set(i, calls.wasUnused(requests.get(i), asOf.keyedCalls()));
+    }
     RareRows rare = new RareRows(rows, apps, costs);
     rare.touch(request);
     if (costs.hasLargeRows() && RequestCosts.excess(costs.of(request, Map.of())) == null) {
@@ -131,6 +137,26 @@ public final class ReadAhead {
           }
         });
     return ahead;
+  }
+
+  private static Request asOneBatch(List<Request> grants) {
+    Request.Builder batch = Request.newBuilder();
+    grants.forEach(each -> batch.getGrantBuilder().addAllItems(each.getGrant().getItemsList()));
+    return batch.build();
+  }
+
+  /** Whether the call is known to be no repeat. Loading a snapshot makes other rows. */
+  boolean isFirstCopy(Request request, Rows rows, CallKeys calls) {
+    return unusedCalls.get(0)
+        && rows.equals(asOf.rows())
+        && calls.isStillUnused(request, asOf.keyedCalls());
+  }
+
+  /** What was read for one of the grants that share an entry. */
+  ReadAhead ofGrant(int place) {
+    ReadAhead part = only(List.of(place));
+    part.unusedCalls.set(0, unusedCalls.get(place));
+    return part;
   }
 
   /**

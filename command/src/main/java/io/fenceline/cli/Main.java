@@ -42,6 +42,7 @@ import io.fenceline.cli.service.FeederCommand;
 import io.fenceline.cli.service.LogCommand;
 import io.fenceline.cli.service.PrepareCommand;
 import io.fenceline.cli.service.PurgeCommand;
+import io.fenceline.cli.signals.SignalsCommand;
 import io.fenceline.sidecar.SidecarCommand;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -84,6 +85,7 @@ public final class Main {
           VerifyCommand.class,
           CheckpointCommand.class,
           WatchCommand.class,
+          SignalsCommand.class,
           ErasureCommands.class,
           WitnessCommand.class,
           DeclareCommand.class,
@@ -124,7 +126,7 @@ public final class Main {
 
   public static void main(String[] args) {
     if (args.length == 0
-        || !Set.of("log", "prepare", "agent", "feeder", "sidecar").contains(args[0])) {
+        || !Set.of("log", "prepare", "agent", "feeder", "sidecar", "signals").contains(args[0])) {
       // Short commands say what they have to say themselves, and start sooner without a logger.
       System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
       System.setProperty("slf4j.internal.verbosity", "ERROR");

@@ -471,8 +471,14 @@ public final class FencelineClient implements AutoCloseable {
    */
   public CompletableFuture<Change.Page> changes(
       @Nullable String app, @Nullable String after, boolean wait) {
+    return changes(app, after, wait, Change.MAX_PAGE);
+  }
+
+  /** The same, with at most {@code limit} receipts on the page. */
+  public CompletableFuture<Change.Page> changes(
+      @Nullable String app, @Nullable String after, boolean wait, int limit) {
     record Ask(@Nullable String app, @Nullable String after, int limit) {}
-    byte[] body = ApiProtocol.encode(new Ask(app, after, Change.MAX_PAGE));
+    byte[] body = ApiProtocol.encode(new Ask(app, after, limit));
     return bulk(
         query(Exchange.slowPost("/v1/watch" + (wait ? "?" + WAIT : ""), body), Change.Page.class));
   }

@@ -1,0 +1,86 @@
+package io.fenceline.cli.signals;
+
+import io.fenceline.client.Change;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fills one receiver's outbox from its app's stream of changes. */
+final class Follower {
+  private static final Pattern LAST_KEPT = Pattern.compile("go on after ([0-9a-f]{16}-[0-9]+)");
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+
+  private final Outbox outbox;
+  private final Function<String, Change.Page> pageAfter;
+
+  /** All before it is in the outbox, or acknowledged. Empty for the beginning. */
+  private String cursor;
+
+  Follower(Outbox outbox, Function<String, Change.Page> pageAfter) {
+    this.outbox = outbox;
+    this.pageAfter = pageAfter;
+    cursor = outbox.done();
+  }
+
+  void step() throws InterruptedException {
+    outbox.awaitRoom();
+    try {
+      read();
+      outbox.reading.ended();
+    } catch (RuntimeException e) {
+      outbox.reading.began(e.toString());
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  private void read() {
+    Change.Page page;
+    try {
+      page = pageAfter.apply(cursor);
+    } catch (FencelineException e) {
+      if (!e.problem().is(Problem.Kind.GONE)) {
+        throw e;
+      }
+      goBack(e.problem().detail());
+      return;
+    }
+    String cluster = page.cursor().substring(0, page.cursor().indexOf('-'));
+    List<Outbox.Placed> events = new ArrayList<>();
+    for (Change change : page.events()) {
+      Signal signal = Signal.of(change, outbox.receiver.app(), cluster);
+      String after = change.receipt() == null ? page.cursor() : cluster + "-" + change.receipt();
+      events.add(new Outbox.Placed(signal, after));
+    }
+    add(events, page.cursor());
+  }
+
+  /** The first event after the last cursor that was kept is the log's own gap. */
+  private void goBack(String detail) {
+    Matcher kept = LAST_KEPT.matcher(detail);
+    if (kept.find()) {
+      cursor = kept.group(1);
+    } else {
+      add(List.of(new Outbox.Placed(Signal.unknownHistory(outbox.receiver.app(), cursor), "")), "");
+    }
+  }
+
+  private void add(List<Outbox.Placed> events, String after) {
+    Receiver receiver = outbox.receiver;
+    if (events.stream().anyMatch(event -> event.signal().isGap())) {
+      LOG.warn(
+          "history was lost, and {} {}",
+          receiver.name(),
+          receiver.onlyRevokes() ? "takes only revokes, so you must tell it" : "will be told");
+    }
+    List<String> types = Signal.typesFor(receiver);
+    outbox.add(events.stream().filter(one -> types.contains(one.signal().type())).toList(), after);
+    cursor = after;
+  }
+}

@@ -65,6 +65,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 
 - [confined-tokens](confined-tokens.md): Whatever one class does not name is closed to a token that is confined to some apps.
 - [stream-of-changes](stream-of-changes.md): Readers poll with a cursor, and share one beat and the same decoded blocks.
+- [shared-signals](shared-signals.md): The log is each outside receiver's queue, and a hold has an event type of its own.
 - [noticing-a-restore](noticing-a-restore.md): The log keeps a mark for each store, by which its purger tells that it was restored.
 - [records-of-erasure](records-of-erasure.md): A store's row keeps its owner's statements, and only a proven report becomes a leaf.
 - [http-api](http-api.md): One request reports both acceptance and completion, and bodies are strict.

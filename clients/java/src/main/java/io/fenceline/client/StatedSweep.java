@@ -33,7 +33,9 @@ public final class StatedSweep {
      */
     Leftovers erase(long through) throws Exception;
 
-    /** A note of the store's present state, of up to 128 bytes, or null if it cannot tell a restore. */
+    /**
+     * A note of the store's present state, of up to 128 bytes, or null if it cannot tell a restore.
+     */
     default @Nullable String mark() throws Exception {
       return null;
     }

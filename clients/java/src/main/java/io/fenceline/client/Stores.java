@@ -59,9 +59,15 @@ public final class Stores {
   }
 
   /** The same, with a note of up to 128 bytes that {@link #beginSweep} gives back. */
-  public CompletableFuture<Void> state(String name, int generation, long through, Leftovers left, @Nullable String mark) {
+  public CompletableFuture<Void> state(
+      String name, int generation, long through, Leftovers left, @Nullable String mark) {
     record Statement(
-        String store, int generation, long through, long kept, @Nullable String exceptions, @Nullable String mark) {}
+        String store,
+        int generation,
+        long through,
+        long kept,
+        @Nullable String exceptions,
+        @Nullable String mark) {}
     String exceptions = left.exceptions().isEmpty() ? null : left.exceptions();
     byte[] body =
         ApiProtocol.encode(new Statement(name, generation, through, left.kept(), exceptions, mark));

@@ -456,6 +456,18 @@ class ClientFailoverTest {
   }
 
   @Test
+  void callsThatFillTheCapacityShutNoRevokeOut() {
+    IntStream.range(0, CAPACITY).forEach(unused -> submit());
+
+    List<SingleRevoke> revokes =
+        IntStream.rangeClosed(0, CAPACITY).mapToObj(i -> revoke("key-" + i)).toList();
+    revokes.forEach(revoke -> RevokeGroupCall.submit(lane, List.of(revoke)));
+
+    assertThat(revokes.subList(0, CAPACITY)).noneMatch(each -> each.revocation().isSettled());
+    assertThat(problem(revokes.get(CAPACITY).revocation().accepted()).is(OVERLOADED)).isTrue();
+  }
+
+  @Test
   void closingFailsSentQueuedAndLaterCallsAndLeavesNoTimer() {
     List<CompletableFuture<Long>> open =
         IntStream.range(0, WINDOW + 2).mapToObj(unused -> query()).toList();

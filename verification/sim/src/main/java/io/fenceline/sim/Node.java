@@ -1,5 +1,7 @@
 package io.fenceline.sim;
 
+import java.util.function.LongSupplier;
+
 /** A log node's machine and disk. */
 final class Node {
   /**
@@ -15,6 +17,9 @@ final class Node {
   long deafUntilNanos;
 
   long muteUntilNanos;
+
+  /** As a follower, it applies no entry that is younger than this. */
+  LongSupplier lagNanos = () -> 0;
 
   private final World world;
   private NodeRun run;

@@ -172,7 +172,8 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
       node.snapshot = leader.snapshot;
       load(node.snapshot);
     }
-    while (applied < length) {
+    long dueNanos = time.now() - (leader.equals(node) ? 0 : node.lagNanos.getAsLong());
+    while (applied < length && world.consensus.committed.get(applied).proposedNanos() <= dueNanos) {
       apply(world.consensus.committed.get(applied++));
       if (time.chance(0.3)) {
         core.step();

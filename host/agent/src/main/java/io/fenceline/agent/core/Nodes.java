@@ -35,6 +35,9 @@ final class Nodes {
   /** Healthy nodes all tell of a new leader within this long of each other. */
   private static final long NEWS_NANOS = 80 * MILLIS;
 
+  /** A leader is silent for this long before it is replaced, and a healthy node seldom is. */
+  private static final long DEPOSED_NANOS = 250 * MILLIS;
+
   /** A node that failed as the primary is chosen last for this long, doubled at each repeat. */
   private static final long BACK_OFF_NANOS = 10_000 * MILLIS;
 
@@ -453,7 +456,9 @@ final class Nodes {
    * helps.
    */
   private boolean hasMissedAnElection(Node node, long nowNanos) {
-    if (node.state.getTerm() >= newestTerm || nowNanos - newestTermNanos <= NEWS_NANOS) {
+    boolean mayYetTell =
+        nowNanos - newestTermNanos <= NEWS_NANOS && nowNanos - node.heardNanos < DEPOSED_NANOS;
+    if (node.state.getTerm() >= newestTerm || mayYetTell) {
       return false;
     }
     Node next = bestOther(true, nowNanos);

@@ -47,7 +47,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [sharing-the-log](sharing-the-log.md): A share for single grants, batches bounded by time, and a record of each stall.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.
 - [quiet-log](quiet-log.md): A quiet log's cost follows its messages, and which of them were dropped.
-- [follower-acknowledgements](follower-acknowledgements.md): The rules under which followers could commit by each other's word.
+- [follower-acknowledgements](follower-acknowledgements.md): Followers could commit by each other's word, and save no more than a leader in the middle site does.
 - [cold-start](cold-start.md): A snapshot is loaded on every core, and replay keeps half of the starts above 4 s.
 - [log-loops](log-loops.md): Nothing in the replicated log feeds on its own delay after a stall of 10 s.
 - [cluster-time](cluster-time.md): A time is an interval on which most log nodes agree.
@@ -59,6 +59,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [damaged-disks](damaged-disks.md): Damage is found before it is copied, and the history is mended record by record from peers.
 - [bare-majority](bare-majority.md): The nodes that a lost region leaves may all reboot at once.
 - [ready-successor](ready-successor.md): An election takes three round trips, and followers rehearse the lead.
+- [after-an-election](after-an-election.md): A new leader gets the oldest revokes first, and the hosts of a paused one leave it at once.
 - [A billion grants](a-billion-grants.md): what grew with the size of the state, and what a start, a new host and midnight cost now.
 
 ## The API, the client and the command

@@ -2,7 +2,7 @@
 
 ## The problem
 Between regions, a follower learns of a commit from the leader, a round trip after it could have known. A prototype in
-which followers sent their acknowledgements to each other went from 99 to 73 ms. **It is modelled here, and not built.**
+which followers sent their acknowledgements to each other went from 99 to 73 ms. **It is modelled and timed here, and not built.**
 
 In plain Raft that is safe, since a majority that holds an entry of the acknowledged term has committed it, whoever counts.
 But our nodes may come back with old disks. The start gate's argument uses that only a living leader counts
@@ -44,3 +44,26 @@ Each leader writes one entry, and a mark is taken to be saved before the acknowl
   but each use of a report's position needs checking.
 - **The fence wait.** A follower would give out a lease before the leader has applied its renewal. The lease still counts
   from its request, and a later revoke is still applied after that renewal. So `lease.pml` should hold, and must be run so.
+
+## What it would gain
+[A throw-away build](follower-acknowledgements-timing.patch) has every node tell the others of each sync, and counts those with neither rule. Five
+nodes of `server/raft` ran in one process, behind the drill's delays: 25 ms from east to central, 45 from central to west, and 70 from east to west. These
+are the medians of 60 lone entries, in ms from the proposal until a node applies it. The machine was crowded, and the quickest entries took 2 to 6 ms less.
+
+| the leader is in | followers count | the leader | east | central | west | a receipt, by arithmetic |
+| --- | --- | --- | --- | --- | --- | --- |
+| east | no | 30 | 33 | 45 | 68 | 133 |
+| east | yes | 29 | 29 | 17 | 40 | 104 |
+| central | no | 30 | 43 | 31 | 53 | 105 |
+| central | yes | 29 | 17 | 28 | 27 | 78 |
+
+A receipt adds the west's report, of 35 or 22 ms, and the seal's commit. The drill's median is about 7 ms above the first row.
+
+## Why it is not built
+- **It would save 28 ms of 140, and so just miss the target of 110.** Nobody who revokes notices that, and no deadline depends on it.
+- **Leading from the middle site saves as much, with no code.** Callers there get the 105 ms of the third row. Callers in the east pay 25 ms to reach it, and
+  are no worse off than under a leader of their own. Those in the west gain 50 ms. The manual used to advise the site nearest to the callers, and now advises this.
+- **It costs more than the messages.** Those are 16 more for each append, beside the 12 that it has now, in a log whose CPU follows its messages. Every read would
+  wait for the leader's last entry. And three rules of safety would be new, in the part of the system where a mistake loses accepted revokes.
+
+The target of 110 ms from the east is therefore **missed.** If it is ever wanted, the last row is what both changes give together.

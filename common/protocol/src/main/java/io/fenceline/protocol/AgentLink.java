@@ -25,6 +25,12 @@ public final class AgentLink {
   /** An older agent would take a held cell for one that has been revoked very often. */
   public static final int FIRST_VERSION_OF_HOLDS = 5;
 
+  /** The links that one feeder carries. A host has one to each of three feeders. */
+  public static final int MOST_CHILDREN = 2_048;
+
+  /** In place of a child's number: all that a node has handed over to their feeder. */
+  public static final int ALL_HANDED = 0;
+
   private static final int UNREACHABLE_MILLIS =
       (int) (AgentLinkTimings.UNREACHABLE_NANOS / 1_000_000);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;

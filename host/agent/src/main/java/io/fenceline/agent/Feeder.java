@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class Feeder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final int MAX_AGENTS = 1_024;
   private static final long TEND_MILLIS = 20;
 
   /**
@@ -122,7 +121,7 @@ public final class Feeder implements AutoCloseable {
   }
 
   boolean isFull() {
-    return core.children() >= MAX_AGENTS;
+    return core.children() >= AgentLink.MOST_CHILDREN;
   }
 
   /** Has the next tick flush a child, so that all its frames go in one packet. */

@@ -167,7 +167,9 @@ final class AgentServer implements AutoCloseable {
     if (message.hasChildren()) {
       FromChildren children = message.getChildren();
       requireNonNull(messages.get(FromAgent.KindCase.REPORT))
-          .increment(children.getClean().getSendersCount());
+          .increment(children.getClean().getSendersCount() + (children.hasSummary() ? 1 : 0));
+      Counter renewals = requireNonNull(messages.get(FromAgent.KindCase.RENEW));
+      children.getRenewalsList().forEach(asked -> renewals.increment(asked.getTablesCount()));
       for (FromChild item : children.getItemsList()) {
         if (item.hasMessage()) {
           count(item.getMessage());

@@ -31,14 +31,15 @@ final class LoopPriority {
 
   /** For the calling thread. */
   static void raise() {
-    ByteBuffer attributes = ByteBuffer.allocateDirect(ATTRIBUTE_BYTES).order(ByteOrder.nativeOrder());
+    ByteBuffer attributes =
+        ByteBuffer.allocateDirect(ATTRIBUTE_BYTES).order(ByteOrder.nativeOrder());
     attributes.putInt(0, ATTRIBUTE_BYTES).putLong(8, RESET_ON_FORK).putInt(16, NICE);
     try {
-    if (Libc.syscall(SCHED_SETATTR, 0, Libc.addressOf(attributes), 0, 0, 0) != 0) {
-      LOG.info("this process may not raise its loop's priority, so full cores will slow it more");
-    }
+      if (Libc.syscall(SCHED_SETATTR, 0, Libc.addressOf(attributes), 0, 0, 0) != 0) {
+        LOG.info("this process may not raise its loop's priority, so full cores will slow it more");
+      }
     } finally {
-    Reference.reachabilityFence(attributes);
-}
+      Reference.reachabilityFence(attributes);
+    }
   }
 }

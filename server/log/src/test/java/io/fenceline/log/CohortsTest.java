@@ -10,6 +10,7 @@ import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Enrolment;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.HostAnswers;
 import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Laggard;
@@ -61,6 +62,14 @@ class CohortsTest extends OnOneNode {
     hear(summary(1).setAcknowledgedThrough(1));
     node.pass(20);
     assertThat(rollCalls()).singleElement().matches(call -> call.getSilentTablesCount() == 0);
+  }
+
+  @Test
+  void aRollCallNamesOnlyTheHostThatHoldsASummarysAnswerBack() {
+    hear(summary(1).setAnswers(HostAnswers.newBuilder().addAllBeyond(List.of(1L, 0L, 1L))));
+    hear(summary(1));
+    node.pass(750);
+    assertThat(rollCalls()).flatMap(RollCall::getSilentTablesList).containsExactly(2);
   }
 
   @Test

@@ -57,7 +57,10 @@ class CoreThreadTest {
   void callsAreLimitedByTheirBytesAndGiveThemBack() {
     try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
       int third = (int) (CoreThread.OFFERED_BYTES / 3);
-      assertThat(IntStream.range(0, 3).mapToObj(_ -> thread.offerCall(() -> {}, () -> {}, third)).toList())
+      assertThat(
+              IntStream.range(0, 3)
+                  .mapToObj(_ -> thread.offerCall(() -> {}, () -> {}, third))
+                  .toList())
           .containsExactly(true, true, false);
       assertThat(thread.offer(() -> {}, third)).as("other nodes' messages count apart").isTrue();
 

@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -17,8 +18,10 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.ToChildren;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The test's end of a feeder's connection. It hands each child what the node says to it. */
 final class FakeFeeder implements AgentConnection {
@@ -37,10 +40,20 @@ final class FakeFeeder implements AgentConnection {
   private final KeptFrames kept = new KeptFrames();
   private final Map<Long, ByteString> keptByName = new HashMap<>();
 
+  /** The children that the node has handed over. */
+  final Set<Integer> handed = new LinkedHashSet<>();
+
+  /** One of a release that merges nothing. */
   FakeFeeder(OneNode node, String name) {
+    this(node, name, false);
+  }
+
+  FakeFeeder(OneNode node, String name, boolean merges) {
     this.node = node;
     this.name = name;
-    node.core.received(this, hello(0).build());
+    FromAgent.Builder hello = hello(0);
+    hello.getHelloBuilder().setMerges(merges);
+    node.core.received(this, hello.build());
   }
 
   /** The child's host is named for its number, and so is its credential, in hex. */
@@ -57,9 +70,12 @@ final class FakeFeeder implements AgentConnection {
     tell(FromChild.newBuilder().setChild(child).setMessage(message));
   }
 
+  void tell(FromChildren.Builder said) {
+    node.core.received(this, FromAgent.newBuilder().setChildren(said).build());
+  }
+
   void tell(FromChild.Builder item) {
-    node.core.received(
-        this, FromAgent.newBuilder().setChildren(FromChildren.newBuilder().addItems(item)).build());
+    tell(FromChildren.newBuilder().addItems(item));
   }
 
   /** From the first call on, the link carries only as much as these calls say. */
@@ -105,12 +121,18 @@ final class FakeFeeder implements AgentConnection {
     for (int i = 0; i < message.getChildrenCount(); i++) {
       long pick = message.getPicks(i);
       ByteString frame = pick >= 0 ? message.getFrames((int) pick) : keptByName.get(-1 - pick);
-      OneNode.Agent child = requireNonNull(children.get(message.getChildren(i)));
-      if (requireNonNull(frame, "a frame that the feeder has").isEmpty()) {
-        child.close();
-      } else if (!child.closed) {
-        child.send(frame.toByteArray());
+      int named = message.getChildren(i);
+      for (int number : children.containsKey(named) ? Set.of(named) : handed) {
+        OneNode.Agent child = requireNonNull(children.get(number));
+        if (requireNonNull(frame, "a frame that the feeder has").isEmpty()) {
+          child.close();
+        } else if (!child.closed) {
+          child.send(frame.toByteArray());
+        }
       }
+    }
+    for (int number : message.getHandedList()) {
+      verify(number > 0 ? handed.add(number) : handed.remove(-number), "a child moved twice");
     }
     message.getFramesList().stream()
         .filter(frame -> KeptFrames.isKept(frame.size()))

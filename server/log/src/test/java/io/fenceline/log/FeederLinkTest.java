@@ -164,12 +164,12 @@ class FeederLinkTest extends OnOneNode {
 
   @Test
   void aChildBeyondTheLimitIsRefusedUntilAnotherLeaves() {
-    List<OneNode.Agent> children = subscribe(1_025);
+    List<OneNode.Agent> children = subscribe(2_049);
     assertThat(children).filteredOn(child -> child.closed).containsExactly(children.getLast());
-    assertThat(children.getLast().heard.getLast().getRefusal().getReason()).contains("1024");
+    assertThat(children.getLast().heard.getLast().getRefusal().getReason()).contains("2048");
 
     feeder.tell(FromChild.newBuilder().setChild(0).setClosed(true));
-    OneNode.Agent next = subscribe(feeder, 1_025);
+    OneNode.Agent next = subscribe(feeder, 2_049);
     long position = node.revoke(LABS);
     node.pass(1_000);
     assertThat(through(next)).isEqualTo(position);

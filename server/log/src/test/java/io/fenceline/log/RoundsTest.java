@@ -18,7 +18,6 @@ import io.fenceline.protocol.pb.Unsubscribe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -89,8 +88,7 @@ class RoundsTest {
     holdReceiptsOpen();
     List<OneNode.Agent> fleet = subscribe(hosts, backup);
     storm(fleet);
-    int cycleMillis =
-        backup ? BACKUP_ROUND_MILLIS : hosts == 1_000 ? 35 : hosts / 100 * ROUND_MILLIS;
+    int cycleMillis = backup ? BACKUP_ROUND_MILLIS : hosts / 100 * ROUND_MILLIS;
     // A host's place among a round's bursts may change.
     assertFedEvery(cycleMillis, backup ? hosts / 100 : 1, fleet);
 
@@ -122,29 +120,6 @@ class RoundsTest {
     assertThat(longestGap(fleet.getLast())).isLessThanOrEqualTo(SILENT_ROUND_MILLIS);
     assertThat(revokeFeeds(fleet.getLast())).hasSizeGreaterThan(STORM_MILLIS * 9 / 10);
     assertFedEvery(SILENT_ROUND_MILLIS, fleet.subList(0, 80));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1000, 35", "2500, 140", "4000, 140"})
-  void aNodeWithVeryManyHostsKeepsItsRoundsApart(int hosts, int millis) {
-    FakeFeeder[] feeders = new FakeFeeder[hosts / 500];
-    Arrays.setAll(feeders, i -> new FakeFeeder(node, "f" + i));
-    var subscribe = FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance());
-    List<OneNode.Agent> fleet = new ArrayList<>();
-    for (int i = 0; i < hosts; i++) {
-      fleet.add(feeders[i / 500].open(i));
-      feeders[i / 500].say(i, subscribe);
-    }
-    node.pass(300);
-    long first = revoke();
-    var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(first));
-    IntStream.range(0, hosts).forEach(i -> feeders[i / 500].say(i, report));
-    long second = revoke();
-
-    node.pass(millis - 3);
-    assertThat(fleet).allMatch(agent -> through(agent) == first);
-    node.pass(4);
-    assertThat(fleet).allMatch(agent -> through(agent) == second);
   }
 
   @Test

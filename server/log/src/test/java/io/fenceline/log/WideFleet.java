@@ -1,12 +1,16 @@
 package io.fenceline.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.GatheredRenewals;
 import io.fenceline.protocol.ReportSummary;
+import io.fenceline.protocol.Tally;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Enrolment;
@@ -20,6 +24,7 @@ import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -27,7 +32,9 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -51,15 +58,22 @@ final class WideFleet implements AutoCloseable {
   long leaderNanos;
   long followerNanos;
 
+  /** How often the follower has named a host to a feeder, other than for a lease. */
+  long hostsNamed;
+
   private final OneNode follower;
   private final int hosts;
+  private final boolean feedersMerge;
   private final long[] rosters;
   private final List<Feeder> feeders = new ArrayList<>();
   private final List<byte[]> toLeader = new ArrayList<>();
+  private final List<byte[]> sent = new ArrayList<>();
   private int copied;
   private long rounds;
 
-  WideFleet(Path directory, int hosts) throws IOException {
+  /** Feeders that do not merge are those of release 0.5.1. */
+  WideFleet(Path directory, int hosts, boolean feedersMerge) throws IOException {
+    this.feedersMerge = feedersMerge;
     this.hosts = hosts;
     rosters = new long[hosts];
     leader = OneNode.leading(directory.resolve("leader"));
@@ -100,6 +114,11 @@ final class WideFleet implements AutoCloseable {
     pass(2);
     pass(10);
     pass(26);
+    for (byte[] frames : sent) {
+      Framing.unframe(frames, ToAgent.parser())
+          .forEach(message -> hostsNamed += message.getChildren().getChildrenCount());
+    }
+    sent.clear();
     return position;
   }
 
@@ -177,26 +196,47 @@ final class WideFleet implements AutoCloseable {
   /** It reads nothing, and answers as if its hosts had been fed. */
   private final class Feeder implements AgentConnection {
     final int index;
+    final ReportSummary clean = new ReportSummary();
+    final Tally tally = new Tally(0, leader.ledger::position, leader.bootNanos());
+    final Map<Integer, Tally.Seat> seats = new HashMap<>();
 
     Feeder(int index) {
       this.index = index;
-      follower.core.received(this, hello(index).build());
+      FromAgent.Builder hello = hello(index);
+      hello.getHelloBuilder().setMerges(feedersMerge);
+      follower.core.received(this, hello.build());
     }
 
     FromAgent answers(long position, boolean withRenewals) {
-      ReportSummary clean = new ReportSummary();
+      GatheredRenewals renewals = new GatheredRenewals();
       FromChildren.Builder children = FromChildren.newBuilder();
       var report = Report.newBuilder().setSequence(rounds).setThrough(position);
       var renew = Renew.newBuilder().setRequest(leader.bootNanos()).setPosition(position);
       renew.setDigest(leader.ledger.recent().digest());
       for (int host = index; host < hosts; host += FEEDERS) {
         report.setAcknowledgedThrough(position - 1).setRosterVersion(rosters[host]);
-        assertThat(clean.add(host + 1, 0, report.build())).isTrue();
-        if (withRenewals && (host / FEEDERS + rounds) % ROUNDS_PER_RENEWAL == 0) {
-          children.addItemsBuilder().setChild(host + 1).getMessageBuilder().setRenew(renew);
+        int child = host + 1;
+        boolean asks = withRenewals && (host / FEEDERS + rounds) % ROUNDS_PER_RENEWAL == 0;
+        if (feedersMerge) {
+          tally.reported(seats.computeIfAbsent(child, _ -> seat(child)), report.build());
+        } else {
+          assertThat(clean.add(child, 0, report.build())).isTrue();
+        }
+        if (asks && feedersMerge) {
+          renewals.add(child, 0, renew.getRequest(), renew.build(), "");
+        } else if (asks) {
+          children.addItemsBuilder().setChild(child).getMessageBuilder().setRenew(renew);
         }
       }
+      if (feedersMerge) {
+        children.setSummary(requireNonNull(tally.take(leader.bootNanos())));
+        children.setAnsweredThrough(tally.answeredThrough()).addAllRenewals(renewals.take());
+      }
       return FromAgent.newBuilder().setChildren(children.setClean(clean.take())).build();
+    }
+
+    private Tally.Seat seat(int child) {
+      return tally.seat(child, 0, report -> assertThat(clean.add(child, 0, report)).isTrue());
     }
 
     @Override
@@ -215,7 +255,9 @@ final class WideFleet implements AutoCloseable {
     }
 
     @Override
-    public void send(byte[] frames) {}
+    public void send(byte[] frames) {
+      sent.add(frames);
+    }
 
     @Override
     public boolean writable() {

@@ -8,6 +8,7 @@ import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.FeedWindow;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Tally;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.HostTerms;
@@ -20,12 +21,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A feeder's logic: a multiplexer with multicast.
+ * A feeder's logic: a multiplexer with multicast, which merges its children's answers.
  *
  * <p>A node cannot send thousands of packets for each revoke. So a feeder carries the links of many
  * agents over one connection to a node. The node sends each distinct frame once, with the children
- * that are to get it, and the feeder returns their answers in one message. It holds no table, lease
- * or position, so the node serves each child just as it would a direct link.
+ * that are to get it, and the feeder returns their answers in one message. It holds no table or
+ * lease. The node serves each child as it would a direct link until that takes the live feed, and
+ * then hands it over: from there on one feed goes to all such children, and a {@link Merger}
+ * answers.
  *
  * <p>Invariant: a child's link runs to one node at a time. Whenever that ends, the child is told to
  * start over, so it never takes one node's silence for another's word.
@@ -57,13 +60,18 @@ public final class FeederCore {
     String avoided = "";
     @Nullable Uplink uplink;
     int number;
+
+    /** Whether the node has handed it over. It has a seat from its next report on. */
+    boolean isHanded;
+
+    Tally.@Nullable Seat seat;
     boolean owesReport;
     FeedWindow window = new FeedWindow();
 
     /** Whether the message in hand has a feed for it. */
     boolean isFed;
 
-    /** Feeds that wait for its window, and whatever came with them. */
+    /** Feeds that wait for its window, and whatever is to go with the next feed. */
     final List<byte[]> held = new ArrayList<>();
 
     /** The position that they bring. */
@@ -94,7 +102,10 @@ public final class FeederCore {
     this.clock = clock;
     this.generation = generation;
     nodes = new Nodes(logNodes, 0, Stagger.of(generation));
-    uplinks = IntStream.range(0, logNodes).mapToObj(node -> new Uplink(node, outbox)).toList();
+    uplinks =
+        IntStream.range(0, logNodes)
+            .mapToObj(node -> new Uplink(node, outbox, clock.bootNanos()))
+            .toList();
   }
 
   /** The first message on every connection to a node. */
@@ -102,7 +113,8 @@ public final class FeederCore {
     Hello.Builder hello =
         Hello.newBuilder().setVersion(AgentLink.VERSION).setGeneration(generation);
     return FromAgent.newBuilder()
-        .setHello(hello.setIncarnation(1).setSite(site).setFurthest(nodes.furthest()))
+        .setHello(
+            hello.setIncarnation(1).setMerges(true).setSite(site).setFurthest(nodes.furthest()))
         .build();
   }
 
@@ -153,6 +165,7 @@ public final class FeederCore {
       uplinks.get(node).deliver(message.getChildren(), clock.bootNanos());
     } else if (message.hasNodeState()) {
       nodes.introduced(node, message.getNodeState(), nodes.primaryState().getPosition());
+      uplinks.get(node).announce(message.getNodeState(), clock.bootNanos());
       stateChanged = true;
     } else if (message.hasRefusal()) {
       outbox.hangUp(node);
@@ -168,7 +181,7 @@ public final class FeederCore {
 
   public void disconnected(int node) {
     nodes.lost(node);
-    for (Link link : uplinks.get(node).reset()) {
+    for (Link link : uplinks.get(node).reset(clock.bootNanos())) {
       link.child.send(START_OVER);
     }
     stateChanged = true;

@@ -5,6 +5,7 @@ import static io.fenceline.agent.core.Times.NEVER;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.core.FeederCore.Link;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.FeedWindow;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.KeptFrames;
@@ -12,9 +13,12 @@ import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.FromChild;
 import io.fenceline.protocol.pb.FromChildren;
+import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.ToChildren;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +32,9 @@ final class Uplink {
   /** A child that has not answered by then holds up the others no longer. */
   private static final long GATHER_NANOS = 2 * MILLIS;
 
+  /** Requests for leases wait this long for company. The leader gathers them for longer. */
+  private static final long REQUESTS_NANOS = 10 * MILLIS;
+
   private static final int MESSAGE_BYTES = 256 << 10;
 
   private final int node;
@@ -37,13 +44,16 @@ final class Uplink {
   private final SequencedSet<Link> holding = new LinkedHashSet<>();
   private ReportSummary clean = new ReportSummary();
   private KeptFrames kept = new KeptFrames();
+  private HandedChildren handed = new HandedChildren(this::release);
+  private Merger merger;
   private int lastNumber;
   private int owing;
   private FromChildren.Builder gathered = FromChildren.newBuilder();
   private int gatheredBytes;
   private long dueNanos = NEVER;
 
-  Uplink(int node, Outbox outbox) {
+  Uplink(int node, Outbox outbox, long nowNanos) {
+    merger = new Merger(this::pass, nowNanos);
     this.node = node;
     this.outbox = outbox;
   }
@@ -57,11 +67,12 @@ final class Uplink {
   }
 
   void close(Link link, long nowNanos) {
+    detach(link, nowNanos);
     gather(FromChild.newBuilder().setClosed(true), link, nowNanos);
-    detach(link);
   }
 
-  private void detach(Link link) {
+  private void detach(Link link, long nowNanos) {
+    giveBack(link, nowNanos);
     setOwing(link, false);
     children.remove(link.number);
     holding.remove(link);
@@ -71,10 +82,18 @@ final class Uplink {
     link.uplink = null;
   }
 
+  private void giveBack(Link link, long nowNanos) {
+    link.isHanded = false;
+    handed.links.remove(link);
+    merger.leave(link, nowNanos);
+  }
+
   /** The connection has ended. Returns the children that it carried. */
-  List<Link> reset() {
+  List<Link> reset(long nowNanos) {
     List<Link> carried = List.copyOf(children.values());
-    carried.forEach(this::detach);
+    carried.forEach(link -> detach(link, nowNanos));
+    handed = new HandedChildren(this::release);
+    merger = new Merger(this::pass, nowNanos);
     keptByName.clear();
     kept = new KeptFrames();
     clean = new ReportSummary();
@@ -83,8 +102,13 @@ final class Uplink {
   }
 
   void add(Link link, FromAgent message, long nowNanos) {
-    if (message.hasReport() && clean.add(link.number, 0, message.getReport())) {
-      gathered(message.getSerializedSize(), nowNanos);
+    if (message.hasReport() && link.isHanded) {
+      merger.reported(link, message.getReport(), nowNanos);
+    } else if (message.hasReport()) {
+      pass(link, message.getReport());
+      gathered(0, nowNanos);
+    } else if (link.isHanded && merger.takesRequest(link, message)) {
+      dueNanos = Math.min(dueNanos, nowNanos + REQUESTS_NANOS);
     } else {
       gather(FromChild.newBuilder().setMessage(message), link, nowNanos);
     }
@@ -94,10 +118,20 @@ final class Uplink {
       link.window.answered(message.getReport().getThrough());
       releaseIfOpen(link, nowNanos);
     }
+    if (completes) {
+      merger.mergeBy(nowNanos);
+    }
     // A clock's answer is worth less for every moment that it waits.
     if (completes || message.hasClockAnswer()) {
       dueNanos = nowNanos;
     }
+  }
+
+  private void pass(Link link, Report report) {
+    if (!clean.add(link.number, 0, report)) {
+      gathered.addItemsBuilder().setChild(link.number).getMessageBuilder().setReport(report);
+    }
+    gatheredBytes += report.getSerializedSize();
   }
 
   private void gather(FromChild.Builder item, Link link, long nowNanos) {
@@ -121,24 +155,26 @@ final class Uplink {
 
   /** Sends what is due, and returns when more will be. */
   long step(long nowNanos) {
-    if (nowNanos >= dueNanos) {
+    if ((merger.step(nowNanos) && (merger.hasNews() || gatheredBytes > 0))
+        || nowNanos >= dueNanos) {
       send();
     }
+    long nextNanos = Math.min(dueNanos, Math.min(merger.dueNanos(nowNanos), handed.step(nowNanos)));
     while (!holding.isEmpty()) {
       long closedNanos = holding.getFirst().window.nanosUntilOpen(nowNanos);
       if (closedNanos > 0) {
-        return Math.min(dueNanos, nowNanos + closedNanos);
+        return Math.min(nextNanos, nowNanos + closedNanos);
       }
       release(holding.getFirst(), nowNanos);
     }
-    return dueNanos;
+    return nextNanos;
   }
 
   private void send() {
     if (!clean.isEmpty()) {
       gathered.setClean(clean.take());
     }
-    if (gathered.getItemsCount() > 0 || gathered.hasClean()) {
+    if (merger.moveTo(gathered) || gathered.getItemsCount() > 0 || gathered.hasClean()) {
       outbox.send(node, FromAgent.newBuilder().setChildren(gathered).build());
     }
     clear();
@@ -148,6 +184,12 @@ final class Uplink {
     gathered = FromChildren.newBuilder();
     gatheredBytes = 0;
     dueNanos = NEVER;
+  }
+
+  /** The node has said this to the feeder itself. */
+  void announce(NodeState state, long nowNanos) {
+    merger.reached(state.getPosition());
+    handed.announce(state, nowNanos);
   }
 
   void deliver(ToChildren message, long nowNanos) {
@@ -160,33 +202,29 @@ final class Uplink {
     Map<Long, Long> throughs = new HashMap<>();
     List<Link> fed = new ArrayList<>(message.getAnsweringCount());
     for (int i = 0; i < message.getAnsweringCount(); i++) {
-      Link link = children.get(message.getAnswering(i));
-      if (link != null) {
-        link.isFed = true;
-        fed.add(link);
-      }
+      fed.addAll(named(message.getAnswering(i)));
     }
+    fed.forEach(link -> link.isFed = true);
     for (int i = 0; i < message.getChildrenCount(); i++) {
-      Link link = children.get(message.getChildren(i));
       long pick = message.getPicks(i);
       byte[] frame = pick >= 0 ? frames.get((int) pick) : keptByName.get(-1 - pick);
       if (frame == null) {
         throw new IllegalStateException("the node named a frame that this feeder does not have");
-      } else if (link != null && frame.length > 0 && link.isFed) {
-        link.held.add(frame);
-        link.heldThrough =
-            Math.max(link.heldThrough, throughs.computeIfAbsent(pick, _ -> through(frame)));
-        holding.add(link);
-      } else if (link != null && frame.length > 0) {
-        release(link, nowNanos);
-        link.child.send(frame);
-      } else if (link != null) {
-        release(link, nowNanos);
-        detach(link);
-        link.hello = null;
-        link.child.close();
+      }
+      long through =
+          message.getChildren(i) == AgentLink.ALL_HANDED ? message.getHandedThrough() : -1;
+      for (Link link : named(message.getChildren(i))) {
+        if (frame.length > 0 && link.isFed) {
+          through = through >= 0 ? through : throughs.computeIfAbsent(pick, _ -> through(frame));
+          link.held.add(frame);
+          link.heldThrough = Math.max(link.heldThrough, through);
+          holding.add(link);
+        } else {
+          sendNow(link, frame, nowNanos);
+        }
       }
     }
+    takeOver(message, nowNanos);
     for (Link link : fed) {
       link.isFed = false;
       releaseIfOpen(link, nowNanos);
@@ -196,22 +234,61 @@ final class Uplink {
     }
   }
 
+  private Collection<Link> named(int child) {
+    if (child == AgentLink.ALL_HANDED) {
+      return handed.links;
+    }
+    Link link = children.get(child);
+    return link == null ? List.of() : List.of(link);
+  }
+
+  /** An empty frame closes the child. */
+  private void sendNow(Link link, byte[] frame, long nowNanos) {
+    release(link, nowNanos);
+    if (frame.length > 0) {
+      link.child.send(frame);
+    } else {
+      detach(link, nowNanos);
+      link.hello = null;
+      link.child.close();
+    }
+  }
+
+  /** Takes the parts of a message that only a feeder that merges is sent. */
+  private void takeOver(ToChildren message, long nowNanos) {
+    for (int number : message.getHandedList()) {
+      Link link = children.get(Math.abs(number));
+      if (link != null && number > 0) {
+        link.isHanded = true;
+        handed.links.add(link);
+      } else if (link != null) {
+        release(link, nowNanos);
+        giveBack(link, nowNanos);
+      }
+    }
+    merger.reached(message.getHandedThrough());
+    merger.expect(message.getUsualNanos());
+    handed.fed(message.getHandedThrough());
+    message.getLeasesList().forEach(leases -> handed.deliver(leases, children::get, nowNanos));
+  }
+
   /** Zero unless the frame is a feed. */
   private static long through(byte[] frame) {
     return Framing.unframe(frame, ToAgent.parser()).getLast().getFeed().getThrough();
   }
 
   private void releaseIfOpen(Link link, long nowNanos) {
-    if (children.size() <= FeedWindow.FEW_HOSTS || link.window.nanosUntilOpen(nowNanos) <= 0) {
+    if (holding.contains(link)
+        && (children.size() <= FeedWindow.FEW_HOSTS || link.window.nanosUntilOpen(nowNanos) <= 0)) {
       release(link, nowNanos);
     }
   }
 
   /** A feeder stands near its hosts, so it allows for no distance. */
   private void release(Link link, long nowNanos) {
+    link.held.forEach(link.child::send);
+    link.held.clear();
     if (holding.remove(link)) {
-      link.held.forEach(link.child::send);
-      link.held.clear();
       link.window.sent(link.heldThrough, 0, nowNanos);
       link.heldThrough = 0;
       setOwing(link, true);

@@ -110,7 +110,7 @@ final class Fleet {
   void received(String node, PeerMessage message) {
     fromAgents(node, message);
     if (message.getLateTablesCount() > 0 && ledger.founded()) {
-      agents.backUp(Set.copyOf(message.getLateTablesList())::contains, clock.bootNanos());
+      agents.backUp(message.getLateTablesList(), clock.bootNanos());
     }
     if (message.getListsWantedCount() > 0) {
       forwarder.sendLists(message.getListsWantedList()::contains);
@@ -209,7 +209,7 @@ final class Fleet {
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
       hosts.cohorts().forgetSilentParents(nowNanos);
-      agents.feeds().expectHostsEach(hosts.all().size() / Math.max(1, log.nodes().size() - 1));
+      agents.feeds().expectHosts(hosts.all().size());
       clocks.follow(ledger.registry());
       advise(nowNanos);
       announce(false, nowNanos);
@@ -227,10 +227,10 @@ final class Fleet {
       Set<Integer> late = hosts.lacking(overdue, nowNanos);
       if (!late.isEmpty()) {
         toPeers(PeerMessage.newBuilder().addAllLateTables(late));
-        agents.backUp(late::contains, nowNanos);
+        agents.backUp(late, nowNanos);
       }
     } else if (!hasLeaderOfThisRelease()) {
-      agents.backUp(_ -> true, nowNanos);
+      agents.backUpAll(nowNanos);
     }
   }
 
@@ -242,23 +242,19 @@ final class Fleet {
   }
 
   void renewed(Renewals renewals, long nowNanos) {
-    Lease.Builder lease =
+    Lease shared =
         Lease.newBuilder()
             .setPosition(ledger.position())
             .setNeedsHolds(ledger.holds().mustBeKnown())
             .setClockId(clockId)
             .setClockNanos(nowNanos)
-            .setClockAtFault(log.isClockAtFault());
+            .setClockAtFault(log.isClockAtFault())
+            .build();
     for (int i = 0; i < renewals.getTablesCount(); i++) {
       HostState table = hosts.get(renewals.getTables(i));
       if (table != null && Registry.isServedBy(table.row(), renewals.getIncarnations(i))) {
         table.renewed(ledger.position(), nowNanos);
-        agents.sendLease(
-            table.row(),
-            lease
-                .setIncarnation(renewals.getIncarnations(i))
-                .setRequest(renewals.getRequests(i))
-                .setRosterVersion(table.row().getVersion()));
+        agents.sendLease(table.row(), shared, renewals.getIncarnations(i), renewals.getRequests(i));
       }
     }
   }
@@ -398,6 +394,7 @@ final class Fleet {
       int size = Math.max(hosts.all().size(), agents.links().size());
       Placement before = placement;
       placement = Placement.of(knownLeader, log.nodes(), size, advice.getSlowList());
+      state.setSite(placement.sites().getOrDefault(self, ""));
       agents.announce(
           state.build(), changed || !placement.hasSameParents(before), placement, nowNanos);
     }

@@ -2,8 +2,8 @@ package io.fenceline.log.core;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry;
-import io.fenceline.log.pacing.DelayedPosition;
 import io.fenceline.log.seal.HostState;
+import io.fenceline.protocol.DelayedPosition;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Renewals;

@@ -28,7 +28,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 
 /** The agents and feeders that are connected to this node, and the agents behind those feeders. */
 public final class AgentSessions {
@@ -47,7 +46,12 @@ public final class AgentSessions {
   private final Map<AgentConnection, FeederLink> feeders = new LinkedHashMap<>();
 
   /** A late Subscribe on a link that the agent has given up must not displace the live one. */
-  private final Multimap<TableKey, Subscriber> primaries = ArrayListMultimap.create(0, 1);
+  private final Multimap<TableKey, Session> primaries = ArrayListMultimap.create(0, 1);
+
+  private final Multimap<TableKey, Subscriber> backups = ArrayListMultimap.create(0, 1);
+
+  /** Those of the backups that are not yet known to be in the registry. */
+  private final Map<Session, Subscriber> unplaced = new LinkedHashMap<>();
 
   /** Tables that are known to have no primary here. Every node sees every host's renewals. */
   private final BitSet fedElsewhere = new BitSet();
@@ -134,37 +138,52 @@ public final class AgentSessions {
   }
 
   /** Feeds those of the late tables whose backup this node is, and any that it cannot place yet. */
-  public void backUp(IntPredicate isLate, long nowNanos) {
-    List<Subscriber> late = new ArrayList<>();
-    for (Session session : sessions.values()) {
-      Subscriber subscriber = session.subscriber;
-      int table = session.tableNumber(ledger);
-      if (subscriber != null && subscriber.isBackup() && (table == 0 || isLate.test(table))) {
-        late.add(subscriber);
+  public void backUp(Collection<Integer> lateTables, long nowNanos) {
+    unplaced.keySet().removeIf(session -> session.tableNumber(ledger) != 0);
+    List<Subscriber> late = new ArrayList<>(unplaced.values());
+    for (int table : lateTables) {
+      TableRow row = ledger.registry().table(table);
+      if (row != null) {
+        late.addAll(backups.get(TableKey.of(row)));
       }
     }
     feeds.backUp(late, nowNanos);
   }
 
+  public void backUpAll(long nowNanos) {
+    feeds.backUp(List.copyOf(backups.values()), nowNanos);
+  }
+
   public void sendRoster(TableKey table) {
-    for (Subscriber subscriber : primaries.get(table)) {
+    for (Session session : primaries.get(table)) {
       Roster roster = ledger.registry().roster(table);
-      subscriber.link().send(ToAgent.newBuilder().setRoster(roster).build());
+      session.link.send(ToAgent.newBuilder().setRoster(roster).build());
     }
   }
 
-  /** A lease is of no use before the feed has reached its position, so the two go together. */
-  public void sendLease(TableRow table, Lease.Builder lease) {
+  /**
+   * A lease is of no use before the feed has reached its position, so the two go together.
+   *
+   * @param shared what all the leases of one entry have in common
+   */
+  public void sendLease(TableRow table, Lease shared, int incarnation, long request) {
     if (fedElsewhere.get(table.getNumber())) {
       return;
     }
-    Collection<Subscriber> fed = primaries.get(TableKey.of(table));
+    Collection<Session> fed = primaries.get(TableKey.of(table));
     if (fed.isEmpty()) {
       fedElsewhere.set(table.getNumber());
     }
-    for (Subscriber subscriber : fed) {
-      if (subscriber.link().writable()) {
-        feeds.sendWithFeed(subscriber, Framing.frame(ToAgent.newBuilder().setLease(lease).build()));
+    for (Session session : fed) {
+      if (!session.link.writable()) {
+        continue;
+      }
+      if (session.handedTo != null && session.link instanceof ChildLink child) {
+        child.feeder.sendLease(child, shared, incarnation, request, table.getVersion());
+      } else {
+        Lease.Builder lease = shared.toBuilder().setIncarnation(incarnation).setRequest(request);
+        lease.setRosterVersion(table.getVersion());
+        tell(session, Framing.frame(ToAgent.newBuilder().setLease(lease).build()), false);
       }
     }
   }
@@ -174,6 +193,9 @@ public final class AgentSessions {
     feeders.values().forEach(feeder -> feeder.review(nowNanos));
     Map<Heartbeat, byte[]> frames = new HashMap<>();
     for (Session session : sessions.values()) {
+      if (session.handedTo != null) {
+        continue;
+      }
       AgentConnection link = session.link;
       boolean quiet = session.subscriber == null && !link.isFeeder();
       long intervalNanos = AgentLinkTimings.heartbeatNanos(quiet && session.toldQuiet);
@@ -185,6 +207,10 @@ public final class AgentSessions {
             session,
             frames.computeIfAbsent(new Heartbeat(role, quiet), kind -> frame(state, kind)),
             changed);
+        // The feeder's own heartbeats go on from here.
+        if (link instanceof ChildLink child && child.feeder.handover != null) {
+          child.feeder.handover.offer(session, child);
+        }
       }
     }
   }
@@ -224,12 +250,17 @@ public final class AgentSessions {
     } else {
       Session session = new Session(link, hello, nowNanos);
       sessions.put(link, session);
+      if (link instanceof ChildLink child) {
+        child.session = session;
+      }
       if (hello.getCluster() != 0 && ledger.founded() && hello.getCluster() != ledger.cluster()) {
         // The agent will hang up without another word, so this is all that the leader hears.
         forwarder.add(session, message, nowNanos);
       }
       if (link.isFeeder()) {
-        feeders.put(link, new FeederLink(link, this, nowNanos));
+        FeederLink feeder = new FeederLink(link, this, nowNanos);
+        feeder.handover = hello.getMerges() ? new Handover(feeder, feeds, forwarder) : null;
+        feeders.put(link, feeder);
       } else {
         hosts.add(link);
       }
@@ -256,15 +287,8 @@ public final class AgentSessions {
     forwarder.add(session, message, nowNanos);
   }
 
-  /** A report that lists no exception, and so needs no check. */
-  void reported(ChildLink child, Report report, long nowNanos) {
-    Session session = sessions.get(child);
-    if (session != null) {
-      reported(session, report, nowNanos);
-    }
-  }
-
-  private void reported(Session session, Report report, long nowNanos) {
+  /** Takes a report that has been checked, or that lists no exception and so needs no check. */
+  void reported(Session session, Report report, long nowNanos) {
     Report before = session.report;
     session.report = report;
     boolean outOfTurn =
@@ -294,10 +318,17 @@ public final class AgentSessions {
     session.subscriber = subscriber;
     subscriber.roundTripNanos = session.roundTripNanos;
     feeds.subscribe(subscriber);
-    if (!subscriber.isBackup()) {
-      primaries.put(session.table, subscriber);
+    if (subscriber.isBackup()) {
+      backups.put(session.table, subscriber);
+      unplaced.put(session, subscriber);
+    } else {
+      primaries.put(session.table, session);
       fedElsewhere.clear(session.tableNumber(ledger));
       sendRoster(session.table);
+      if (session.link instanceof ChildLink child && child.feeder.handover != null) {
+        // It is handed over with a heartbeat.
+        session.announcedNanos -= AgentLinkTimings.heartbeatNanos(true);
+      }
     }
   }
 
@@ -306,7 +337,12 @@ public final class AgentSessions {
     if (subscriber != null) {
       session.subscriber = null;
       forwarder.unseat(session);
-      primaries.remove(session.table, subscriber);
+      primaries.remove(session.table, session);
+      backups.remove(session.table, subscriber);
+      unplaced.remove(session);
+      if (session.handedTo != null) {
+        session.handedTo.takeBack(session, (ChildLink) session.link);
+      }
       feeds.unsubscribe(subscriber);
     }
   }

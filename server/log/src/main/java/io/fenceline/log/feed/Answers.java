@@ -79,13 +79,15 @@ final class Answers {
   private static boolean isAnsweredBut(int few, Round round, long nowNanos) {
     List<Subscriber> awaited = round.awaited;
     int missing = 0;
-    while (missing < awaited.size() && missing <= few) {
-      Subscriber host = awaited.get(missing);
+    int next = 0;
+    while (next < awaited.size() && missing <= few) {
+      Subscriber host = awaited.get(next);
       host.silent |= round.awaits(host) && nowNanos - round.silentAtNanos >= 0;
       if (round.awaits(host)) {
-        missing++;
+        missing += host.hosts;
+        next++;
       } else {
-        awaited.set(missing, awaited.getLast());
+        awaited.set(next, awaited.getLast());
         awaited.removeLast();
       }
     }

@@ -1,7 +1,9 @@
 package io.fenceline.log.feed;
 
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An agent's link as a feeder carries it. Everything else treats it as a connection of its own. */
 final class ChildLink implements AgentConnection {
@@ -10,10 +12,18 @@ final class ChildLink implements AgentConnection {
   final CertificateTerms terms;
   Admission admission = Admission.SERVE;
 
+  /** Set once it has said Hello. */
+  @Nullable Session session;
+
   ChildLink(FeederLink feeder, int number, CertificateTerms terms) {
     this.feeder = feeder;
     this.number = number;
     this.terms = terms;
+  }
+
+  /** The link to all the children that have been handed over to the feeder. */
+  ChildLink siblings() {
+    return new ChildLink(feeder, AgentLink.ALL_HANDED, terms);
   }
 
   @Override

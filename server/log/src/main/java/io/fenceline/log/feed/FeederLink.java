@@ -2,6 +2,7 @@ package io.fenceline.log.feed;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.fenceline.log.feed.AgentConnection.Admission;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.KeptFrames;
@@ -9,6 +10,8 @@ import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.FromChild;
 import io.fenceline.protocol.pb.FromChildren;
 import io.fenceline.protocol.pb.HostTerms;
+import io.fenceline.protocol.pb.Lease;
+import io.fenceline.protocol.pb.Leases;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.ToAgent;
@@ -22,13 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's end of a feeder's connection, which multiplexes the links of many agents. All that one
  * step of the core says to them goes in one message, with each distinct frame in it once.
  */
 final class FeederLink {
-  private static final int MOST_CHILDREN = 1_024;
   private static final int MESSAGE_BYTES = 1 << 20;
 
   /** Well below what backs a connection up, and soon carried even by a slow one. */
@@ -52,6 +55,11 @@ final class FeederLink {
   private int messageBytes;
   private long reviewedNanos;
 
+  /** Null if the feeder is of a release that merges nothing. */
+  @Nullable Handover handover;
+
+  private Leases.@Nullable Builder leases;
+
   FeederLink(AgentConnection connection, AgentSessions sessions, long nowNanos) {
     this.connection = connection;
     this.sessions = sessions;
@@ -68,8 +76,9 @@ final class FeederLink {
   }
 
   void received(FromChildren said, long nowNanos) {
-    if (!ReportSummary.read(
-        said.getClean(), (number, _, report) -> reported(number, report, nowNanos))) {
+    if ((handover != null && !handover.received(said, nowNanos))
+        || !ReportSummary.read(
+            said.getClean(), (number, _, report) -> reported(number, report, nowNanos))) {
       connection.close();
       return;
     }
@@ -87,10 +96,16 @@ final class FeederLink {
   }
 
   private void reported(int number, Report report, long nowNanos) {
-    ChildLink child = children.get(number);
-    if (child != null && child.admission != Admission.ONLY_VISIT) {
-      sessions.reported(child, report, nowNanos);
+    Session session = sessionOf(number);
+    if (session != null) {
+      sessions.reported(session, report, nowNanos);
     }
+  }
+
+  /** Null unless that child is being served. */
+  @Nullable Session sessionOf(int number) {
+    ChildLink child = children.get(number);
+    return child == null ? null : child.session;
   }
 
   private void open(int number, HostTerms terms) {
@@ -101,9 +116,13 @@ final class FeederLink {
       connection.close();
       return;
     }
+    if (handover != null && number <= AgentLink.ALL_HANDED) {
+      connection.close();
+      return;
+    }
     children.put(number, child);
-    if (children.size() > MOST_CHILDREN) {
-      refuse(child, "its feeder has " + MOST_CHILDREN + " agents, the limit");
+    if (children.size() > AgentLink.MOST_CHILDREN) {
+      refuse(child, "its feeder has " + AgentLink.MOST_CHILDREN + " agents, the limit");
     } else {
       child.admission = connection.admit(child.terms);
       follow(child, child.admission);
@@ -137,6 +156,7 @@ final class FeederLink {
   }
 
   void send(ChildLink child, byte[] frame) {
+    settleHandovers(child);
     Long name = KeptFrames.isKept(frame.length) ? keptNames.get(frame) : null;
     Integer index = inMessage.get(frame);
     if (index == null && name != null && kept.has(name)) {
@@ -161,12 +181,38 @@ final class FeederLink {
     return message.getFramesCount() - 1;
   }
 
+  /** The feeder reads a message's picks first, and must know by then which children it has. */
+  private void settleHandovers(ChildLink next) {
+    if (next.number == AgentLink.ALL_HANDED && message.getHandedCount() > 0) {
+      sendMessage();
+    }
+  }
+
+  /** Hands a child over, or takes it back if its number is negated. */
+  void hand(int number) {
+    message.addHanded(number);
+  }
+
+  /** Sends a lease whose other fields are those of {@code shared}. */
+  void sendLease(ChildLink child, Lease shared, int incarnation, long request, long roster) {
+    Leases.Builder columns = leases;
+    if (columns == null || !columns.getShared().equals(shared)) {
+      columns = message.addLeasesBuilder().setShared(shared);
+      leases = columns;
+    }
+    columns.addChildren(child.number).addIncarnations(incarnation);
+    columns.addRequests(request).addRosterVersions(roster);
+  }
+
   void expectAnswer(ChildLink child) {
+    settleHandovers(child);
     message.addAnswering(child.number);
   }
 
   void close(ChildLink child) {
-    if (children.remove(child.number) != null) {
+    if (handover != null && child.number == AgentLink.ALL_HANDED) {
+      connection.close();
+    } else if (children.remove(child.number) != null) {
       send(child, CLOSE);
       closing.add(child);
     }
@@ -181,7 +227,11 @@ final class FeederLink {
   }
 
   private void sendMessage() {
-    if (message.getChildrenCount() > 0) {
+    if (message.getChildrenCount() + message.getHandedCount() + message.getLeasesCount() > 0) {
+      if (handover != null) {
+        message.setHandedThrough(handover.position()).setUsualNanos(handover.usualNanos());
+      }
+      leases = null;
       connection.send(ToAgent.newBuilder().setChildren(message).build());
       message = ToChildren.newBuilder();
       messageBytes = 0;
@@ -194,5 +244,8 @@ final class FeederLink {
     closing.addAll(children.values());
     children.clear();
     List.copyOf(closing).forEach(sessions::closed);
+    if (handover != null) {
+      handover.closed();
+    }
   }
 }

@@ -63,7 +63,13 @@ public final class Feeds {
     unchecked.add(subscriber);
   }
 
-  private void addLive(Subscriber subscriber) {
+  /** The subscriber, which has this node as its primary, now stands for so many hosts. */
+  void resize(Subscriber subscriber, int hosts) {
+    primaries.resize(subscriber, hosts);
+  }
+
+  /** It takes the live feed from now on. Its history must be known to be this log's. */
+  void addLive(Subscriber subscriber) {
     verify(subscriber.position() <= ledger.position(), "a subscriber is ahead of the log");
     verify(!unchecked.contains(subscriber), "a subscriber is fed before its history is checked");
     roundsOf(subscriber).add(subscriber, steppedNanos);
@@ -105,16 +111,14 @@ public final class Feeds {
     return primaries.answeredThrough();
   }
 
-  /** How long a receipt usually takes, if its revoke has just missed a round. */
+  /** How long a receipt usually takes. */
   public long usualNanos() {
-    return overdue.usualNanos() + overdue.spacingNanos;
+    return overdue.usualNanos();
   }
 
-  /**
-   * Each feeding node has about so many hosts. Backups must not fill the gaps between its rounds.
-   */
-  public void expectHostsEach(int hosts) {
-    overdue.spacingNanos = Rounds.spacingNanos(hosts);
+  /** The fleet has so many hosts. */
+  public void expectHosts(int hosts) {
+    overdue.hosts = hosts;
   }
 
   public boolean hasPrimaries() {
@@ -131,8 +135,7 @@ public final class Feeds {
     subscriber.hold(frame);
     if (subscriber.position() >= ledger.position()
         || subscriber.group == null
-        || subscriber.isBackup()
-        || !primaries.isFeedNear(subscriber.group, steppedNanos)) {
+        || subscriber.isBackup()) {
       subscriber.flush();
     }
   }

@@ -1,10 +1,13 @@
 package io.fenceline.log.feed;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.GatheredRenewals;
 import io.fenceline.protocol.ReportSummary;
+import io.fenceline.protocol.Tally;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Summary;
 import io.fenceline.protocol.pb.TableReport;
@@ -13,14 +16,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers what agents say to the leader, so that a round's answers reach it as one message. It has
- * a {@link Tally}'s summary for each feeder, and one for the hosts that are connected directly. The
- * message leaves with the last answer. A host that is late holds it up for a few milliseconds at
- * most, and one that is silent not at all.
+ * a summary from each feeder, and its own {@link Tally}'s for the hosts that are connected
+ * directly. The message leaves with the last answer. A host that is late holds it up for a few
+ * milliseconds at most, and one that is silent not at all.
  */
 public final class Forwarder {
   private static final int MESSAGE_BYTES = 256 << 10;
@@ -34,6 +38,26 @@ public final class Forwarder {
   /** With no receipt open, only leases and roll calls wait. */
   private static final long IDLE_SPACING_NANOS = 20_000_000;
 
+  private final class Seated implements Tally.Host {
+    private final Session session;
+    private final int table;
+
+    Seated(Session session, int table) {
+      this.session = session;
+      this.table = table;
+    }
+
+    @Override
+    public void pass(Report report) {
+      Forwarder.this.pass(session, table, report);
+    }
+
+    @Override
+    public boolean isWithdrawn() {
+      return ledger.withdrawals() > 0 && session.isWithdrawn(ledger);
+    }
+  }
+
   private final Ledger ledger;
   private final Consumer<PeerMessage.Builder> toLeader;
   private final ReportSummary clean = new ReportSummary();
@@ -41,7 +65,9 @@ public final class Forwarder {
   private final List<TableReport> exceptions = new ArrayList<>();
   private final List<AgentMessage> others = new ArrayList<>();
 
-  /** By feeder. The hosts that are connected directly have none. */
+  private final List<RelayedSummaries> relayed = new ArrayList<>();
+
+  /** By feeder, if that merges nothing itself. The hosts that are connected directly have none. */
   private final Map<@Nullable FeederLink, Tally> tallies = new LinkedHashMap<>();
 
   private long lastParent;
@@ -68,8 +94,10 @@ public final class Forwarder {
     if (!admits(from, nowNanos)) {
       return;
     }
-    if (message.hasRenew() && renewals.add(from.tableNumber(ledger), from, message.getRenew())) {
-      added(message.getSerializedSize(), nowNanos);
+    if (message.hasRenew()
+        && from.tableNumber(ledger) != 0
+        && GatheredRenewals.isPlain(message.getRenew())) {
+      addRenewal(from, message.getRenew().getRequest(), message.getRenew(), nowNanos);
       return;
     }
     if (message.hasAmend() && from.seat != null) {
@@ -89,22 +117,51 @@ public final class Forwarder {
     added(message.getSerializedSize(), nowNanos);
   }
 
+  /** Takes a request that tells of no trouble, from a host that stands where {@code at} says. */
+  void addRenewal(Session from, long request, Renew at, long nowNanos) {
+    int table = from.tableNumber(ledger);
+    if (table != 0 && admits(from, nowNanos)) {
+      renewals.add(table, from.incarnation, request, at, from.site);
+      added(2 * Long.BYTES, nowNanos);
+    }
+  }
+
+  /** Begins to pass on one feeder's summaries. */
+  RelayedSummaries relay(IntFunction<@Nullable Session> sessionOfChild) {
+    relayed.add(new RelayedSummaries(++lastParent, ledger, sessionOfChild));
+    return relayed.getLast();
+  }
+
+  /** One of those has come. */
+  void relayed(boolean isUrgent, long nowNanos) {
+    begin(nowNanos);
+    urgent |= isUrgent;
+  }
+
+  /** The feeder has gone. Its hosts report anew by another path. */
+  void retire(RelayedSummaries summaries) {
+    relayed.remove(summaries);
+  }
+
   /** Takes a report, which is urgent if a receipt may wait for it and no round does. */
   void add(Session from, Report report, boolean isUrgent, long nowNanos) {
     int table = from.tableNumber(ledger);
     if (table == 0 || !admits(from, nowNanos)) {
       return;
     }
-    if (from.seat != null && from.seat.table() != table) {
+    if (from.seat != null && from.seat.name != table) {
       unseat(from);
     }
     Subscriber subscriber = from.subscriber;
-    if (from.seat == null && subscriber != null && !subscriber.isBackup()) {
+    if (from.seat == null
+        && subscriber != null
+        && !subscriber.isBackup()
+        && !isMergedByFeeder(subscriber)) {
       from.seat =
           tallies
               .computeIfAbsent(
-                  subscriber.feeder(), _ -> new Tally(++lastParent, ledger, this::pass, nowNanos))
-              .seat(from, table);
+                  subscriber.feeder(), _ -> new Tally(++lastParent, ledger::position, nowNanos))
+              .seat(table, from.incarnation, new Seated(from, table));
     }
     if (from.seat == null) {
       pass(from, table, report);
@@ -113,6 +170,11 @@ public final class Forwarder {
     }
     urgent |= isUrgent;
     added(ReportSummary.isClean(report) ? 0 : report.getSerializedSize(), nowNanos);
+  }
+
+  private static boolean isMergedByFeeder(Subscriber subscriber) {
+    FeederLink feeder = subscriber.feeder();
+    return feeder != null && feeder.handover != null;
   }
 
   /** This node is that host's primary parent no longer. */
@@ -128,6 +190,11 @@ public final class Forwarder {
   /** Has the next message repeat the lists of those parents. */
   public void sendLists(LongPredicate ofParent) {
     tallies.values().stream().filter(each -> ofParent.test(each.parent())).forEach(Tally::sendList);
+    for (RelayedSummaries each : relayed) {
+      if (ofParent.test(each.parent) && each.sendList()) {
+        relayed(true, steppedNanos);
+      }
+    }
   }
 
   private boolean admits(Session from, long nowNanos) {
@@ -225,8 +292,14 @@ public final class Forwarder {
       }
     }
     tallies.values().removeIf(Tally::isEmpty);
+    for (RelayedSummaries each : relayed) {
+      Summary summary = each.take(nowNanos);
+      if (summary != null) {
+        message.addSummaries(summary);
+      }
+    }
     message.addAllReports(exceptions).addAllFromAgents(others);
-    renewals.moveTo(message);
+    message.addAllRenewals(renewals.take());
     if (!clean.isEmpty()) {
       message.setClean(clean.take());
     }

@@ -14,6 +14,9 @@ final class Overdue {
   private static final long FIRST_GUESS_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_PATIENCE_NANOS = MILLISECONDS.toNanos(200);
 
+  /** A wide fleet's usual receipt can take longer, and must not have the backups feed everyone. */
+  private static final long PATIENCE_PER_HOST_NANOS = 50_000;
+
   /** A host that falls behind while others are late already waits for this part of the patience. */
   private static final int LOOKS_PER_PATIENCE = 4;
 
@@ -24,8 +27,7 @@ final class Overdue {
   private long applied;
   private long nextLookNanos;
 
-  /** How long a revoke may wait for its round although nothing is late. */
-  long spacingNanos;
+  int hosts;
 
   Overdue(long sealedThrough, long nowNanos) {
     nextLookNanos = nowNanos;
@@ -55,7 +57,8 @@ final class Overdue {
   }
 
   long patienceNanos() {
-    return Math.min(usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS) + spacingNanos;
+    return Math.min(
+        usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS + hosts * PATIENCE_PER_HOST_NANOS);
   }
 
   /** Zero or less if {@link #look} would find something. */

@@ -49,17 +49,6 @@ final class Rounds {
   /** Heartbeats and leases wait for the next round, and this is well within their slack. */
   private static final long LONGEST_PATIENCE_NANOS = 2 * FeedWindow.SILENT_NANOS;
 
-  /**
-   * Each host answers each round, and the core reads that between commits. Beyond so many hosts,
-   * rounds are kept apart by {@link #SPACING_PER_HOST_NANOS} for each further one.
-   */
-  private static final int UNSPACED_HOSTS = 500;
-
-  private static final long SPACING_PER_HOST_NANOS = 70_000;
-
-  /** An agent that waits longer for a feed sends its other news by itself. */
-  private static final long LONGEST_SPACING_NANOS = 140_000_000;
-
   /** A run of revokes, encoded once for all the subscribers that are at its start. */
   @SuppressWarnings("ArrayRecordComponent") // Feeders are sent each array once, by identity.
   private record Batch(byte[] frame, Extent end) {}
@@ -82,13 +71,11 @@ final class Rounds {
   private int subscribers;
   private long turns;
   private long readyNanos;
-  private long nextRoundNanos;
 
   Rounds(Ledger ledger, Consumer<Subscriber> tooFarBehind, long nowNanos) {
     this.ledger = ledger;
     this.tooFarBehind = tooFarBehind;
     readyNanos = nowNanos;
-    nextRoundNanos = nowNanos;
   }
 
   void add(Subscriber subscriber, long nowNanos) {
@@ -99,7 +86,7 @@ final class Rounds {
             feeder == null ? subscriber.link() : feeder.connection(), FeedGroup::new);
     subscriber.group = group;
     group.members.add(subscriber);
-    subscribers++;
+    subscribers += subscriber.hosts;
     if (served.remove(group) || group.members.size() == 1) {
       queue(group, nowNanos);
     }
@@ -110,12 +97,17 @@ final class Rounds {
     if (group != null) {
       subscriber.group = null;
       group.members.remove(subscriber);
-      subscribers--;
+      subscribers -= subscriber.hosts;
       if (group.members.isEmpty()) {
         groups.remove(group.connection);
         verify(served.remove(group) || queued.remove(group), "a group was in no round");
       }
     }
+  }
+
+  void resize(Subscriber subscriber, int hosts) {
+    subscribers += subscriber.group == null ? 0 : hosts - subscriber.hosts;
+    subscriber.hosts = hosts;
   }
 
   boolean isEmpty() {
@@ -136,12 +128,7 @@ final class Rounds {
 
   /** Zero or less if the next round need not wait for answers. */
   long nanosUntilOpen(long nowNanos) {
-    return Math.max(window.nanosUntilOpen(patienceNanos, nowNanos), nextRoundNanos - nowNanos);
-  }
-
-  /** Whether a heartbeat could afford to wait for the group's next feed. */
-  boolean isFeedNear(FeedGroup group, long nowNanos) {
-    return !served.contains(group) || nextRoundNanos - nowNanos <= LONGEST_PATIENCE_NANOS;
+    return window.nanosUntilOpen(patienceNanos, nowNanos);
   }
 
   /**
@@ -154,17 +141,11 @@ final class Rounds {
     if (subscribers > FeedWindow.FEW_HOSTS) {
       window.sent(ledger.position(), farthestNanos, nowNanos);
     }
-    nextRoundNanos = nowNanos + spacingNanos(subscribers);
     lastFarthestNanos = farthestNanos;
     farthestNanos = 0;
     answers.begin(ledger.position(), nowNanos);
     served.forEach(group -> queue(group, nowNanos));
     served.clear();
-  }
-
-  /** The least time between the rounds of a node that feeds so many hosts. */
-  static long spacingNanos(int hosts) {
-    return Math.clamp((hosts - UNSPACED_HOSTS) * SPACING_PER_HOST_NANOS, 0, LONGEST_SPACING_NANOS);
   }
 
   private void queue(FeedGroup group, long dueNanos) {

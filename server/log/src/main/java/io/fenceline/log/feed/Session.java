@@ -3,6 +3,7 @@ package io.fenceline.log.feed;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.AgentLinkTimings;
+import io.fenceline.protocol.Tally;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.TableRow;
@@ -24,6 +25,9 @@ final class Session {
 
   /** Set once it has reported to this node as its primary parent. */
   Tally.@Nullable Seat seat;
+
+  /** Set while its feeder feeds it, and answers for it. */
+  @Nullable Handover handedTo;
 
   /** Its latest report on this link. */
   Report report = Report.getDefaultInstance();
@@ -54,11 +58,17 @@ final class Session {
   }
 
   /** A queue comes and goes within a few samples, so the estimate rises only slowly. */
+  static long smoothed(long estimateNanos, long sampleNanos) {
+    return sampleNanos <= estimateNanos
+        ? sampleNanos
+        : Math.min(sampleNanos, estimateNanos + estimateNanos / 4 + 100_000);
+  }
+
   void timed(long sampleNanos) {
-    roundTripNanos =
-        sampleNanos <= roundTripNanos
-            ? sampleNanos
-            : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 4 + 100_000);
+    roundTripNanos = smoothed(roundTripNanos, sampleNanos);
+    if (handedTo != null) {
+      handedTo.timed(sampleNanos);
+    }
     if (subscriber != null) {
       subscriber.roundTripNanos = roundTripNanos;
     }

@@ -51,11 +51,18 @@ final class Subscriber {
 
   OptionalLong backedUpNanos = OptionalLong.empty();
 
+  /** How many hosts it stands for. */
+  int hosts = 1;
+
   Subscriber(AgentConnection link, Subscribe subscribe) {
+    this(link, subscribe, new Extent(subscribe.getPosition(), -1, -1));
+  }
+
+  Subscriber(AgentConnection link, Subscribe subscribe, Extent sent) {
     this.link = link;
     request = subscribe;
     reportedThrough = subscribe.getPosition();
-    sent = new Extent(subscribe.getPosition(), -1, -1);
+    this.sent = sent;
   }
 
   boolean isBackup() {
@@ -82,6 +89,10 @@ final class Subscriber {
 
   Subscribe request() {
     return request;
+  }
+
+  Extent sent() {
+    return sent;
   }
 
   boolean has(Extent extent) {

@@ -169,7 +169,10 @@ public final class Stores {
   }
 
   private static StoreRow.Builder voided(StoreRow.Builder row, int generations) {
-    return row.clearLatest().clearClean().clearMark().setGeneration(row.getGeneration() + generations);
+    return row.clearLatest()
+        .clearClean()
+        .clearMark()
+        .setGeneration(row.getGeneration() + generations);
   }
 
   private static StoreRow.Builder stated(
@@ -190,7 +193,8 @@ public final class Stores {
               + "; begin the sweep once they are complete");
     }
     if (statement.getThrough() >= row.getLatest().getThrough()) {
-      row.setLatest(statement).setMark(request.getMark().isEmpty() ? row.getMark() : request.getMark());
+      row.setLatest(statement)
+          .setMark(request.getMark().isEmpty() ? row.getMark() : request.getMark());
     }
     int kept = row.getCleanCount();
     if (statement.getKept() == 0

@@ -1,5 +1,6 @@
 package io.fenceline.log.seal;
 
+import io.fenceline.protocol.pb.HostAnswers;
 import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Summary;
 import java.util.ArrayList;
@@ -42,7 +43,8 @@ final class Cohort {
     }
 
     long acknowledgedThrough() {
-      return summary.getAcknowledgedThrough();
+      long own = index < answers.getBeyondCount() ? answers.getBeyond(index) : 0;
+      return Math.max(summary.getAcknowledgedThrough(), answers.getLeast() + own);
     }
 
     @Nullable HostState host() {
@@ -60,6 +62,7 @@ final class Cohort {
   private final List<Place> places = new ArrayList<>();
   private final BitSet vacant = new BitSet();
   private Summary summary = Summary.getDefaultInstance();
+  private HostAnswers answers = HostAnswers.getDefaultInstance();
   private long heardNanos;
 
   /** Where the last search for a follower ended. */
@@ -106,6 +109,7 @@ final class Cohort {
       release.accept(places.get(index));
     }
     summary = next;
+    answers = next.hasAnswers() ? next.getAnswers() : answers;
     heardNanos = nowNanos;
     offered.stream().forEach(index -> offer.accept(places.get(index)));
   }

@@ -3,7 +3,7 @@ package io.fenceline.log.seal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.pacing.DelayedPosition;
+import io.fenceline.protocol.DelayedPosition;
 import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Summary;
 import java.util.List;

@@ -1,19 +1,20 @@
-package io.fenceline.log.feed;
+package io.fenceline.protocol;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.pacing.DelayedPosition;
-import io.fenceline.protocol.ReportSummary;
+import com.google.common.primitives.Longs;
+import io.fenceline.protocol.pb.HostAnswers;
 import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Summary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the reports of one parent's hosts into a {@link Summary}.
+ * Merges the reports of one parent's hosts into a {@link Summary}. A feeder keeps one for the hosts
+ * that it has been handed, and a log node for the others.
  *
  * <p>A summary gives the lowest positions of the hosts that it speaks for. So that no host hides
  * the others' progress for long, one that is late is excepted, as is one whose report lists an
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the two positions never fall, and the latest report of each listed host that is not
  * excepted is clean, has the listed roster, and reaches both.
  */
-final class Tally {
+public final class Tally {
   /**
    * A host is late if it lacks what another reported as long ago as a receipt usually takes, within
    * these limits. Its backup feeds it about then, and that report must not wait for this parent.
@@ -32,8 +33,8 @@ final class Tally {
   private static final long MOST_LATE_NANOS = MILLISECONDS.toNanos(150);
 
   /**
-   * Guards answer with each lease, every 250 ms. A roll call names the silent after 700 ms, and by
-   * then the leader must know that the others of this summary are not among them.
+   * Guards answer with each lease, every 250 ms. A host that takes longer is excepted, so that a
+   * roll call need not read the others one by one.
    */
   private static final long ANSWER_LATE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -43,16 +44,30 @@ final class Tally {
   /** A list costs the leader time for each host, so newcomers wait this long for company. */
   private static final long LIST_SPACING_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Takes the reports that no summary speaks for. */
-  interface Whole {
-    void pass(Session from, int table, Report report);
+  /** Or until their whole reports have cost about as much: a few, and one for so many places. */
+  private static final int FEW_REPORTS = 4;
+
+  private static final int PLACES_PER_REPORT = 16;
+
+  /** What a parent knows of one of its hosts. */
+  public interface Host {
+    /** Takes a report that no summary speaks for. */
+    void pass(Report report);
+
+    default boolean isWithdrawn() {
+      return false;
+    }
   }
 
   /** A host whose primary parent this is. */
-  static final class Seat {
-    final Tally tally;
-    private final Session session;
-    private final int table;
+  public static final class Seat {
+    public final Tally tally;
+
+    /** What the list calls it. */
+    public final int name;
+
+    private final int incarnation;
+    private final Host host;
     private Report report = Report.getDefaultInstance();
 
     // Copied from the report, since a merge reads these for every seat.
@@ -65,24 +80,21 @@ final class Tally {
     private long listedRoster = -1;
 
     private boolean gone;
+    private boolean merged;
     private boolean passed;
 
     /** The leader's copy of its report has an exception or another roster, and must be replaced. */
     private boolean turned;
 
-    private Seat(Tally tally, Session session, int table) {
+    private Seat(Tally tally, int name, int incarnation, Host host) {
       this.tally = tally;
-      this.session = session;
-      this.table = table;
-    }
-
-    int table() {
-      return table;
+      this.name = name;
+      this.incarnation = incarnation;
+      this.host = host;
     }
   }
 
-  private final Ledger ledger;
-  private final Whole whole;
+  private final LongSupplier position;
   private final Summary.Builder summary = Summary.newBuilder();
   private final DelayedPosition due = new DelayedPosition();
   private final DelayedPosition answerDue = new DelayedPosition();
@@ -96,36 +108,52 @@ final class Tally {
   private long furthest;
   private boolean heard;
   private boolean outdated;
+  private int unlistedReports;
   private boolean listWanted;
   private long listedNanos;
   private long sentNanos;
 
-  Tally(long parent, Ledger ledger, Whole whole, long nowNanos) {
-    this.ledger = ledger;
-    this.whole = whole;
+  /** All seats but the late had reached this at the last merge. So many of them are still there. */
+  private long answered;
+
+  private int atAnswered;
+
+  /** Some host has acknowledged more than the leader has been told, if only by a lost summary. */
+  private boolean answersHidden;
+
+  private long answersNanos;
+
+  /** The position is how far the parent knows the log to go. */
+  public Tally(long parent, LongSupplier position, long nowNanos) {
+    this.position = position;
     summary.setParent(parent);
     listedNanos = nowNanos - LIST_SPACING_NANOS;
     sentNanos = nowNanos;
+    answersNanos = nowNanos;
   }
 
-  long parent() {
+  public long parent() {
     return summary.getParent();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return present == 0;
   }
 
   /** A report must follow at once. */
-  Seat seat(Session session, int table) {
+  public Seat seat(int name, int incarnation, Host host) {
     present++;
-    seats.add(new Seat(this, session, table));
-    return seats.getLast();
+    Seat seat = new Seat(this, name, incarnation, host);
+    seats.add(seat);
+    return seat;
   }
 
-  void reported(Seat seat, Report report) {
+  public void reported(Seat seat, Report report) {
     if (seat.through <= sent.getThrough() && report.getThrough() > sent.getThrough()) {
-      summary.setLastTable(seat.table);
+      summary.setLastTable(seat.name);
+    }
+    if (seat.through == answered && report.getThrough() > answered) {
+      atAnswered--;
     }
     seat.turned |= !seat.clean || seat.roster != report.getRosterVersion();
     seat.report = report;
@@ -134,13 +162,29 @@ final class Tally {
     seat.roster = report.getRosterVersion();
     seat.clean = ReportSummary.isClean(report);
     outdated |= !isListed(seat);
+    unlistedReports += isListed(seat) ? 0 : 1;
     seat.passed = false;
-    furthest = Math.max(furthest, Math.min(report.getThrough(), ledger.position()));
+    furthest = Math.max(furthest, Math.min(report.getThrough(), position.getAsLong()));
     heard = true;
   }
 
+  /** Whether the last of the hosts that were furthest behind has now moved on. */
+  public boolean isRoundOver() {
+    return atAnswered <= 0;
+  }
+
+  /** Every host but the late had reported this much at the last {@link #take}, cleanly or not. */
+  public long answeredThrough() {
+    return answered;
+  }
+
+  /** Whether {@link #isOverdue} may soon turn true by itself. */
+  public boolean isWaiting() {
+    return answersHidden || furthest > summary.getThrough();
+  }
+
   /** No later summary speaks for this host. */
-  void leave(Seat seat) {
+  public void leave(Seat seat) {
     seat.gone = true;
     present--;
     outdated = true;
@@ -149,44 +193,51 @@ final class Tally {
   }
 
   /** Has the leader hear all that this host has said, which may be more than a summary does. */
-  void passWhole(Seat seat) {
-    if (!seat.passed && !seat.session.isWithdrawn(ledger)) {
+  public void passWhole(Seat seat) {
+    if (!seat.passed && !seat.host.isWithdrawn()) {
       seat.passed = true;
       seat.turned = false;
-      whole.pass(seat.session, seat.table, seat.report);
+      seat.host.pass(seat.report);
     }
   }
 
   /** The leader is new, or has lost the list. */
-  void sendList() {
+  public void sendList() {
     listWanted = true;
   }
 
   /** Whether a summary should leave although no host has spoken. */
-  boolean isOverdue(long usualNanos, long nowNanos) {
-    due.advance(furthest, Math.clamp(usualNanos, LEAST_LATE_NANOS, MOST_LATE_NANOS), nowNanos);
-    answerDue.advance(ledger.position(), ANSWER_LATE_NANOS, nowNanos);
-    return isOverdue();
+  public boolean isOverdue(long usualNanos, long nowNanos) {
+    due.advance(
+        furthest, Longs.constrainToRange(usualNanos, LEAST_LATE_NANOS, MOST_LATE_NANOS), nowNanos);
+    answerDue.advance(position.getAsLong(), ANSWER_LATE_NANOS, nowNanos);
+    return isDue(nowNanos);
   }
 
-  private boolean isOverdue() {
+  private boolean isDue(long nowNanos) {
     return listWanted
+        || (answersHidden && nowNanos - answersNanos >= REPEAT_NANOS)
         || due.get() > summary.getThrough()
         || answerDue.get() > summary.getAcknowledgedThrough();
   }
 
   /** Passes on the excepted hosts' reports, and returns a summary unless it would tell nothing. */
-  @Nullable Summary take(long nowNanos) {
-    if (!isOverdue() && !heard) {
+  public @Nullable Summary take(long nowNanos) {
+    if (!isDue(nowNanos) && !heard) {
       return null;
     }
+    boolean hadNews = heard;
     heard = false;
-    if (nowNanos - listedNanos >= LIST_SPACING_NANOS && outdated) {
+    if ((outdated && nowNanos - listedNanos >= LIST_SPACING_NANOS)
+        || unlistedReports >= FEW_REPORTS + list.getTablesCount() / PLACES_PER_REPORT) {
       listedNanos = nowNanos;
       relist();
     }
-    merge();
+    boolean uneven = merge();
+    answersHidden = uneven && (answersHidden || hadNews || listWanted);
+    long hiddenNanos = answersHidden ? nowNanos - answersNanos : 0;
     if (!listWanted
+        && hiddenNanos < REPEAT_NANOS
         && nowNanos - sentNanos < REPEAT_NANOS
         && summary.getThrough() == sent.getThrough()
         && summary.getExceptedList().equals(sent.getExceptedList())
@@ -196,9 +247,26 @@ final class Tally {
     sentNanos = nowNanos;
     sent = summary.setSequence(sent.getSequence() + 1).build();
     summary.clearLastTable();
-    Summary result = listWanted ? sent.toBuilder().setList(list).build() : sent;
+    Summary.Builder result = sent.toBuilder();
+    if (hiddenNanos >= REPEAT_NANOS / 2) {
+      answersHidden = false;
+      answersNanos = nowNanos;
+      result.setAnswers(answers());
+    }
+    if (listWanted) {
+      result.setList(list);
+    }
     listWanted = false;
-    return result;
+    return result.build();
+  }
+
+  private HostAnswers.Builder answers() {
+    long least = summary.getAcknowledgedThrough();
+    HostAnswers.Builder answers = HostAnswers.newBuilder().setLeast(least);
+    for (Seat seat : seats.subList(0, list.getTablesCount())) {
+      answers.addBeyond(seat.merged ? seat.acknowledged - least : 0);
+    }
+    return answers;
   }
 
   private static boolean isListed(Seat seat) {
@@ -210,32 +278,42 @@ final class Tally {
     HostList.Builder next = HostList.newBuilder();
     for (Seat seat : seats) {
       seat.listedRoster = seat.roster;
-      next.addTables(seat.table)
-          .addIncarnations(seat.session.incarnation)
+      next.addTables(seat.name)
+          .addIncarnations(seat.incarnation)
           .addRosterVersions(seat.listedRoster);
     }
     list = next.build();
     outdated = false;
+    unlistedReports = 0;
     summary.setListVersion(sent.getSequence() + 1);
     listWanted = true;
   }
 
-  private void merge() {
+  /** Returns whether some hosts have acknowledged more than the summary says. */
+  private boolean merge() {
     long least = Math.max(summary.getThrough(), due.get());
     long leastAnswer = Math.max(summary.getAcknowledgedThrough(), answerDue.get());
-    long through = ledger.position();
+    long through = position.getAsLong();
     long acknowledged = through;
+    long mostAcknowledged = 0;
     summary.clearExcepted();
+    answered = furthest;
+    atAnswered = 0;
     for (int i = 0; i < seats.size(); i++) {
       Seat seat = seats.get(i);
-      boolean merges = i < list.getTablesCount() && merges(seat, least, leastAnswer);
-      if (merges) {
+      if (!seat.gone && seat.through >= least && seat.through <= answered) {
+        atAnswered = seat.through == answered ? atAnswered + 1 : 1;
+        answered = seat.through;
+      }
+      seat.merged = i < list.getTablesCount() && merges(seat, least, leastAnswer);
+      if (seat.merged) {
+        mostAcknowledged = Math.max(mostAcknowledged, seat.acknowledged);
         through = Math.min(through, seat.through);
         acknowledged = Math.min(acknowledged, seat.acknowledged);
       } else if (i < list.getTablesCount()) {
         summary.addExcepted(i);
       }
-      if (!merges || seat.turned) {
+      if (!seat.merged || seat.turned) {
         passWhole(seat);
       }
     }
@@ -243,15 +321,16 @@ final class Tally {
     boolean forNobody = summary.getExceptedCount() == list.getTablesCount();
     summary.setThrough(forNobody ? least : through);
     summary.setAcknowledgedThrough(forNobody ? leastAnswer : acknowledged);
+    return mostAcknowledged > acknowledged;
   }
 
-  /** A host that is ahead of this node has that from its backup, and is excepted as well. */
+  /** A host that is ahead of this parent has that from its backup, and is excepted as well. */
   private boolean merges(Seat seat, long least, long leastAnswer) {
     return isListed(seat)
         && seat.clean
         && seat.through >= least
         && seat.acknowledged >= leastAnswer
-        && Math.max(seat.through, seat.acknowledged) <= ledger.position()
-        && !(ledger.withdrawals() > 0 && seat.session.isWithdrawn(ledger));
+        && Math.max(seat.through, seat.acknowledged) <= position.getAsLong()
+        && !seat.host.isWithdrawn();
   }
 }

@@ -1,4 +1,4 @@
-package io.fenceline.log.pacing;
+package io.fenceline.protocol;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

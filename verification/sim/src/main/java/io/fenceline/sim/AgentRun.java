@@ -216,6 +216,10 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
     input(running -> {
       if (wanted.getAsBoolean()) {
         running.received(parent, message);
+        if (message.hasTablePart() && running.status().trouble().contains("lifts a hold")) {
+          // It asks again 2 s after it has hung up, and then needs a lease.
+          host.awaitsTableUntilNanos = time.now() + 3 * Timeline.SECONDS;
+        }
       }
     });
   }

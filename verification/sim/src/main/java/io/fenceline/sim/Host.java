@@ -69,6 +69,11 @@ final class Host {
   /** How long to hold back a message for the agent, while later ones overtake it. */
   ToLongFunction<ToAgent> holdBackNanos = _ -> 0;
 
+  /**
+   * Its agent has turned down a whole table that lifts a hold, as it must while a lease may run.
+   */
+  long awaitsTableUntilNanos = Long.MIN_VALUE;
+
   /** The name in its certificate. Two hosts may have been given the same one. */
   String certified;
 

@@ -72,7 +72,8 @@ final class Judge {
     } else {
       tally.add("refused as lease expired");
       unless(
-          !(workMustFlow && worker.hasWorked && neverPausedLately(worker) && !worker.leaving()),
+          !(workMustFlow && worker.hasWorked && neverPausedLately(worker) && !worker.leaving())
+              || world.time.now() < worker.host.awaitsTableUntilNanos,
           NO_PROGRESS,
           () -> worker.program + " refused a job for no good reason: " + refused.getMessage());
     }

@@ -18,13 +18,18 @@ def _by_ender(record: Record, states: Iterable[tuple[Key, int]]) -> dict[int, se
     return ended
 
 
-def exact(record: Record) -> Iterator[Violation]:
+def enders(record: Record) -> tuple[dict[int, set[Key]], dict[int, set[Key]]]:
+    """The grants that each revoke surely ended, and those whose own request got no answer."""
     unsettled = {
         (key_of(call["asked"]), call["asked"]["epoch"])
         for call in record.events["grant"]
         if call["status"] not in SETTLED
     }
-    surely, maybe = _by_ender(record, record.tickets.values()), _by_ender(record, unsettled)
+    return _by_ender(record, record.tickets.values()), _by_ender(record, unsettled)
+
+
+def exact(record: Record) -> Iterator[Violation]:
+    surely, maybe = enders(record)
     for listed in record.events["list"]:
         i = listed["id"]
         certain = [key_of(row) for row in listed["grants"] if not row.get("perhaps")]

@@ -12,6 +12,7 @@ from . import (
     end_dates,
     ended,
     epochs,
+    erasures,
     lists,
     operations,
     receipts,
@@ -20,6 +21,7 @@ from . import (
     roll_calls,
     rows,
     stacks,
+    watchers,
     withdrawals,
 )
 from .record import Json, Record, Violation
@@ -35,6 +37,11 @@ CHECKS = (
     ended.live_again,
     lists.exact,
     lists.stated,
+    watchers.whole,
+    watchers.true_to_receipts,
+    watchers.current,
+    erasures.refused,
+    erasures.reported,
     effects.in_time,
     effects.forgeries_fail,
     effects.refusals_true,
@@ -121,6 +128,8 @@ def coverage(record: Record) -> Json:
             "refusals": Counter(refusal["reason"] for refusal in events["refusal"]),
         }
         | lists.coverage(record)
+        | watchers.coverage(record)
+        | erasures.coverage(record)
         | returns.coverage(record)
         | roll_calls.coverage(record)
         | withdrawals.coverage(record)

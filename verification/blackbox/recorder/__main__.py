@@ -11,7 +11,21 @@ from pathlib import Path
 
 from machine import plan
 
-from . import bursts, cohort, consents, end_dates, feeders, greedy, load, operations, reads, stacks, withdrawals
+from . import (
+    bursts,
+    cohort,
+    consents,
+    end_dates,
+    erasures,
+    feeders,
+    greedy,
+    load,
+    operations,
+    reads,
+    stacks,
+    watchers,
+    withdrawals,
+)
 from .api import Api
 from .collect import collect
 from .run import Run
@@ -23,7 +37,8 @@ PROCESSES = 5
 # A start that is no further ahead than this means "as soon as the table is filled".
 PLANNED_AHEAD_S = 5
 FOR_THE_JUDGE = ("hand-over", "leave", "expect-calm", "upgraded")
-ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, "end-dates", "greedy", *FOR_THE_JUDGE)
+FURTHER_LOADS = ("end-dates", "greedy", watchers.ACTION, erasures.ACTION)
+ACTIONS = (*cohort.ACTIONS, *withdrawals.ACTIONS, *operations.COMMANDS, *FURTHER_LOADS, *FOR_THE_JUDGE)
 
 
 def arguments() -> argparse.Namespace:
@@ -73,6 +88,8 @@ def main() -> None:
         partial(reads.record, run),
         partial(end_dates.record, run, tickets.put),
         partial(greedy.record, run),
+        partial(watchers.record, run),
+        partial(erasures.record, run),
         partial(operations.record, run),
         partial(consents.record, run, tickets.put, args.sink_host, args.sink_port, args.keycloak),
         partial(stacks.record, run, stack_hosts, args.sink_host, args.sink_port, first_launcher.parent.parent),

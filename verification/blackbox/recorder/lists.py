@@ -1,6 +1,7 @@
-"""After the load: the lists of some revokes, in small pages that each come from another node."""
+"""The lists of some revokes, in small pages that each come from another node."""
 
 import random
+from collections.abc import Callable
 from itertools import cycle
 
 from .api import Api, insist
@@ -19,10 +20,14 @@ def record_lists(api: Api, receipts: list[Json], tape: Tape) -> None:
     rng, nodes = random.Random(len(receipts)), cycle(api.nodes)
     for ids in kinds.values():
         for receipt_id in rng.sample(ids, min(len(ids), OF_EACH_KIND)):
-            asked: Json = {"receipt": receipt_id, "limit": PAGE}
-            page = insist(api, next(nodes), "/v1/affected", asked)
-            grants = page["grants"]
-            while "next" in page:
-                page = insist(api, next(nodes), "/v1/affected", asked | {"after": page["next"]})
-                grants += page["grants"]
-            tape.write("list", id=receipt_id, grants=grants, exact=page["exact"], note=page["proof"]["note"])
+            record_list(api, receipt_id, lambda: next(nodes), tape)
+
+
+def record_list(api: Api, receipt_id: int, next_node: Callable[[], str | None], tape: Tape) -> None:
+    asked: Json = {"receipt": receipt_id, "limit": PAGE}
+    page = insist(api, next_node(), "/v1/affected", asked)
+    grants = page["grants"]
+    while "next" in page:
+        page = insist(api, next_node(), "/v1/affected", asked | {"after": page["next"]})
+        grants += page["grants"]
+    tape.write("list", id=receipt_id, grants=grants, exact=page["exact"], note=page["proof"]["note"])

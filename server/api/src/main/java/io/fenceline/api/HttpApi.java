@@ -125,7 +125,8 @@ final class HttpApi implements AutoCloseable {
                 new SearchEndpoints(receipts, pool("searches", 2)).all(),
                 new AuditEndpoints(receipts, keys, cosigning, queries).all(),
                 new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
-                new AffectedEndpoint(receipts, cosigning, pool("lists", 2)).all(),
+                new AffectedEndpoint(receipts, cosigning, pool("lists", 2), pool("lists-ahead", 1))
+                    .all(),
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
                 new DeclarationEndpoints(log, administration).all(),
                 new ErasureEndpoints(receipts, cosigning, pool("erasures", 1)).all(),

@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists of the affected. A majority of the nodes works out each page of a signed one. */
-public record AffectedEndpoint(HistoryReader receipts, Cosigning cosigning, Executor workers) {
+public record AffectedEndpoint(
+    HistoryReader receipts, Cosigning cosigning, Executor workers, Executor ahead) {
   private static final List<String> FIELDS = List.of("app", "receipt", "case", "after", "limit");
 
   public List<Endpoint> all() {
@@ -105,6 +106,7 @@ public record AffectedEndpoint(HistoryReader receipts, Cosigning cosigning, Exec
     if (statement.next() == null && statement.counted().receipts() == 0) {
       throw NOT_FOUND.because("no revoke is of this case; a case must be spelled exactly");
     }
+    draft.workAhead(ahead);
     return cosigning
         .byMajority(call, statement, draft.before())
         .compose(signed -> call.offload(workers, () -> Reply.json(page(draft, signed, total))));

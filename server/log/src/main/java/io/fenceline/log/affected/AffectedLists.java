@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalCause;
 import io.fenceline.history.History;
 import io.fenceline.log.ledger.GrantSampler;
 import io.fenceline.log.ledger.GrantSampler.Sample;
@@ -20,17 +23,21 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Signer;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the grants that an app has, or that a revoke, a hold or a case ended or stopped. No node
- * keeps anything for a list: each page is worked out from the ledger and the history as they are,
- * and its cursor carries the rest. journal/affected-lists.md has the reasons.
+ * must keep anything for a list: each page is worked out from the ledger and the history as they
+ * are, and its cursor carries the rest. journal/affected-lists.md has the reasons.
  *
  * <p>Its methods block, and throw {@link ListRefused}. The node must be up to date with the log.
  */
@@ -41,6 +48,8 @@ public final class AffectedLists {
   private static final int PAGE_CHARACTERS = 2 << 20;
 
   private static final long PAGE_NANOS = SECONDS.toNanos(1);
+
+  private static final int LISTS_WORKED_AHEAD = 2;
 
   /** A node that cannot check another's page in this time does not sign it. */
   public static final long CHECK_SECONDS = 20;
@@ -58,12 +67,15 @@ public final class AffectedLists {
     private final ListStatement statement;
     private final ListStatement.@Nullable Signed before;
     private final Cursors cursors;
+    private final Consumer<Executor> workAhead;
 
     private Draft(
         List<AffectedGrant> grants,
         ListStatement statement,
         ListStatement.@Nullable Signed before,
-        Cursors cursors) {
+        Cursors cursors,
+        Consumer<Executor> workAhead) {
+      this.workAhead = workAhead;
       this.grants = grants;
       this.statement = statement;
       this.before = before;
@@ -81,6 +93,11 @@ public final class AffectedLists {
     /** What a majority has said of the pages before it, if there are any. */
     public ListStatement.@Nullable Signed before() {
       return before;
+    }
+
+    /** Begins the next page, so that it is made while the other nodes check this one. */
+    public void workAhead(Executor thread) {
+      workAhead.accept(thread);
     }
 
     /** The cursor of the next page, or null if there is none. */
@@ -110,6 +127,29 @@ public final class AffectedLists {
           || System.nanoTime() - began >= PAGE_NANOS;
     }
   }
+
+  /** All that a page's rows depend on. */
+  private record Start(Subject of, Place from, Counted counted, ListDigest.Rows rows, int limit) {
+    Start(ListStatement before, int limit) {
+      this(before.of(), requireNonNull(before.next()), before.counted(), before.rows(), limit);
+    }
+  }
+
+  private record Made(
+      List<AffectedGrant> grants, Counted counted, ListDigest.Rows rows, @Nullable Place next) {}
+
+  /** Pages that were begun before they were asked for. Losing one costs only time. */
+  private final Cache<Start, CompletableFuture<Made>> ahead =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(LISTS_WORKED_AHEAD)
+          .expireAfterWrite(Duration.ofSeconds(CHECK_SECONDS))
+          .<Start, CompletableFuture<Made>>removalListener(gone -> {
+            if (gone.getCause() != RemovalCause.EXPLICIT) {
+              requireNonNull(gone.getValue()).cancel(false);
+            }
+          })
+          .build();
 
   private final Supplier<LedgerAccess> ledgers;
   private final History history;
@@ -174,16 +214,34 @@ public final class AffectedLists {
     ListStatement.Signed signed =
         cursor == null ? null : ListStatement.Signed.read(cursors.open(cursor));
     ListStatement before = signed == null ? start(fresh) : believed(signed);
-    Page page = new Page(limit);
-    PageMaker maker =
-        new PageMaker(history, new Samples(ledger), before.counted(), page::add, page::isFull);
-    Place next = maker.run(before.of(), requireNonNull(before.next()), null);
+    Start start = new Start(before, limit);
+    CompletableFuture<Made> begun = ahead.asMap().remove(start);
+    Made early = begun == null ? null : begun.exceptionally(_ -> null).join();
+    Made page = early != null ? early : make(ledger, start);
     requireNoLift(ledger, before.of());
-    ListDigest digest = new ListDigest(before.rows());
-    page.grants.forEach(digest::add);
     ListStatement statement =
-        new ListStatement(checkpoint(), before.of(), maker.counted(), digest.rows(), next);
-    return new Draft(page.grants, statement, signed, cursors);
+        new ListStatement(checkpoint(), before.of(), page.counted(), page.rows(), page.next());
+    return new Draft(
+        page.grants(),
+        statement,
+        signed,
+        cursors,
+        thread -> {
+          if (page.next() != null) {
+            Start next = new Start(statement, limit);
+            ahead.put(next, CompletableFuture.supplyAsync(() -> make(ledger, next), thread));
+          }
+        });
+  }
+
+  private Made make(LedgerAccess ledger, Start start) {
+    Page page = new Page(start.limit());
+    PageMaker maker =
+        new PageMaker(history, new Samples(ledger), start.counted(), page::add, page::isFull);
+    Place next = maker.run(start.of(), start.from(), null);
+    ListDigest digest = new ListDigest(start.rows());
+    page.grants.forEach(digest::add);
+    return new Made(page.grants, maker.counted(), digest.rows(), next);
   }
 
   /**

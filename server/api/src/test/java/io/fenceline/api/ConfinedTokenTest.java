@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
@@ -286,6 +287,25 @@ class ConfinedTokenTest extends OnThreeNodes {
     for (String edit : List.of(widened, widened.replace("~" + old.apps().claim(), ""))) {
       assertThat(http.as(edit).post("/v1/lookups", OTHER).status()).isEqualTo(401);
     }
+  }
+
+  @Test
+  void itCanUseUpOnlyItsOwnAppsShareOfAPatientsGrants() {
+    assertThat(ward.post("/v1/grants/batch", grantsOfDora(0, 1_000)).status()).isEqualTo(200);
+
+    Http.Response beyond = ward.post("/v1/grants/batch", grantsOfDora(999, 1_001));
+
+    assertThat(beyond.status()).isEqualTo(400);
+    assertThat(beyond.detail()).contains("item 2", "one app 1000 distinct grants");
+    assertThat(ward.post("/v1/grants/batch", grantsOfDora(0, 1_000)).status()).isEqualTo(200);
+    assertThat(http.post("/v1/grants/batch", grantsOfDora(1_000, 1_001)).status()).isEqualTo(200);
+    assertThat(http.post("/v1/grants", OTHER.replace("ann", "dora")).status()).isEqualTo(200);
+  }
+
+  private static String grantsOfDora(int from, int until) {
+    return IntStream.range(from, until)
+        .mapToObj(i -> "{'patient':'dora','app':'ward','scope':'s" + i + "'}")
+        .collect(Collectors.joining(",", "{'grants':[", "]}"));
   }
 
   @Test

@@ -102,8 +102,15 @@ public record Confinement(Service service, History history, Executor workers) {
             ? requireOwn(token, request.getLift().getHoldsList())
             : completedFuture(null);
     return allowed
-        .thenCompose(_ -> service.submit(request, token.id()))
+        .thenCompose(_ -> service.submit(marked(request), token.id()))
         .thenApply(answer -> narrowed(apps, answer));
+  }
+
+  /** The ledger gives a confined token only a share of each patient's limits. */
+  private static Request marked(Request request) {
+    return request.hasGrant()
+        ? request.toBuilder().setGrant(request.getGrant().toBuilder().setConfined(true)).build()
+        : request;
   }
 
   private static Stream<Target> targetsOf(Token token, Request request) {

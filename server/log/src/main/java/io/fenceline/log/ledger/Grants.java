@@ -175,6 +175,9 @@ final class Grants {
     List<GrantItem> items = request.getGrant().getItemsList();
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets, ahead, Patient::read);
+    if (request.getGrant().getConfined()) {
+      AppShares.requireRoom(epochs, patients, targets);
+    }
     checkRoom(patients, targets);
     ends.admit(
         IntStream.range(0, items.size())

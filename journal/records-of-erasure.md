@@ -47,5 +47,6 @@ whichever leaves the smallest gap for its age. The time shown is thus an upper b
 
 ## Not done
 
-Stores have no apps, so a vendor's store answers for all cases. The purgers that Spring, Python and the guarded cache
-start have no token, and state nothing. A restored database is now [noticed](noticing-a-restore.md).
+Stores have no apps, so a vendor's store answers for all cases. Spring states a database or any `Erasure` if it is given a token, and Valkey has an `Erasure`.
+Python's purger states nothing: it would need its own copy of the census, the mark and a client of the log, and the command states the same database.
+A cache in memory is no lasting store. A restored database is now [noticed](noticing-a-restore.md).

@@ -36,6 +36,13 @@
       <artifactId>httpclient5</artifactId>
       <version>5.6.5</version>
     </dependency>
+    <!-- Only an application that states an erasure needs it. -->
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-client</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
     <!-- The application brings these, in the versions that its Spring Boot manages. -->
     <dependency>
       <groupId>org.springframework.boot</groupId>

@@ -7,6 +7,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Leftovers;
 import io.fenceline.client.StatedSweep;
+import io.fenceline.data.Erasure;
 import io.fenceline.data.Purger;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
@@ -111,7 +112,7 @@ public final class PurgeCommand extends ClientCommand {
   private record Eraser(DatabaseErasure database) implements StatedSweep.Eraser {
     @Override
     public Leftovers erase(long through) throws SQLException {
-      DatabaseErasure.Left left = database.erase(through);
+      Erasure.Left left = database.erase(through);
       return new Leftovers(left.kept(), left.exceptions());
     }
 

@@ -162,6 +162,15 @@ public final class EncryptedValues {
     }
   }
 
+  /** The value's tickets, if it is authentic. It needs no lease. */
+  public Optional<List<Ticket>> ticketsOf(byte[] stored, byte[] context) {
+    try {
+      return Optional.of(Envelope.decrypt(ring, stored, context).tickets());
+    } catch (Unopened unproved) {
+      return Optional.empty();
+    }
+  }
+
   /**
    * Begins a count of the keys that one store needs. If a key has been retired, it first waits
    * about 4.4 s for the last write under it, so read the store only afterwards.

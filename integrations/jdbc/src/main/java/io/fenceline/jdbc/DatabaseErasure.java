@@ -2,29 +2,25 @@ package io.fenceline.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.base.Ticket;
+import io.fenceline.data.CountedPurge;
+import io.fenceline.data.Erasure;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.Refused;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import javax.sql.DataSource;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Purges all of a database's protected tables, and finds out what is left, for a statement of its
- * erasure. It counts by looking again, since a purge passes over locked rows in silence.
+ * erasure.
  */
-public final class DatabaseErasure {
+public final class DatabaseErasure implements Erasure {
   /**
    * Every protected table, even one that this role cannot see, and whether it may purge all of it.
    */
@@ -37,18 +33,8 @@ public final class DatabaseErasure {
       ORDER BY 1
       """;
 
-  private static final int MAX_TICKETS = 100_000;
-
   /** With the words around it, that fills a text of exceptions. */
   private static final int MAX_NAME_BYTES = 80;
-
-  /**
-   * What may be left of the revokes.
-   *
-   * @param kept the rows that are revoked and still there, or that could not be judged
-   * @param exceptions names the tables that were not purged, or is empty
-   */
-  public record Left(long kept, String exceptions) {}
 
   private final Guard guard;
   private final Borrowed.Source source;
@@ -58,13 +44,14 @@ public final class DatabaseErasure {
     source = Borrowed.Source.of(guard, database);
   }
 
-  /** Deletes the revoked rows, and says what may be left of the revokes through a position. */
+  @Override
   public Left erase(long through) throws SQLException {
     long kept = 0;
     List<String> spared = new ArrayList<>();
     for (Map.Entry<String, Boolean> table : tables().entrySet()) {
       if (table.getValue()) {
-        kept += erase(new TablePurge(guard, source, table.getKey(), true), through);
+        TablePurge purge = new TablePurge(guard, source, table.getKey(), true);
+        kept += CountedPurge.<SQLException>run(guard, through, purge::forEachRow, purge::run);
       } else {
         spared.add(table.getKey());
       }
@@ -72,27 +59,14 @@ public final class DatabaseErasure {
     return new Left(kept, spared.isEmpty() ? "" : describe(spared));
   }
 
-  /** A note of the database's present state, for {@link #wasRestoredSince}. */
+  @Override
   public String mark() throws SQLException {
     return DatabaseMark.read(source);
   }
 
-  /** Whether the database may have lost deletions that it had when that mark was made. */
+  @Override
   public boolean wasRestoredSince(String mark) throws SQLException {
     return DatabaseMark.wasRestoredSince(source, mark);
-  }
-
-  private long erase(TablePurge table, long through) throws SQLException {
-    Census before = new Census(through, null);
-    table.forEachRow(before);
-    if (before.revoked == 0) {
-      return before.unjudged;
-    }
-    table.run();
-    // Rows that were revoked meanwhile are beyond the position, and must not count against it.
-    Census after = new Census(through, before.tickets.size() < MAX_TICKETS ? before.tickets : null);
-    table.forEachRow(after);
-    return after.revoked + Math.max(before.unjudged, after.unjudged);
   }
 
   private Map<String, Boolean> tables() throws SQLException {
@@ -116,62 +90,5 @@ public final class DatabaseErasure {
     return spared.size() == 1
         ? name + " is not purged"
         : name + " and " + (spared.size() - 1) + " more are not purged";
-  }
-
-  /** One look at every row. */
-  private final class Census implements Consumer<@Nullable List<Ticket>> {
-    final Set<Ticket> tickets = new HashSet<>();
-    long revoked;
-    long unjudged;
-    private final long through;
-
-    /** If given, only rows with one of these count as revoked. */
-    private final @Nullable Set<Ticket> wanted;
-
-    Census(long through, @Nullable Set<Ticket> wanted) {
-      this.through = through;
-      this.wanted = wanted;
-    }
-
-    @Override
-    public void accept(@Nullable List<Ticket> row) {
-      if (row == null) {
-        unjudged++;
-        return;
-      }
-      if (wanted != null) {
-        revoked += row.stream().anyMatch(wanted::contains) ? 1 : 0;
-        return;
-      }
-      // A guard that changes tables during a call finds nothing, so one such answer settles
-      // nothing.
-      boolean known = true;
-      for (int look = 0; look < 2; look++) {
-        known &= guard.position() >= through;
-        int index = guard.findRevoked(row).nextSetBit(0);
-        if (index >= 0) {
-          revoked++;
-          if (tickets.size() < MAX_TICKETS) {
-            tickets.add(row.get(index));
-          }
-          return;
-        }
-        known &= row.stream().noneMatch(guard::isForeign);
-      }
-      unjudged +=
-          known && row.stream().allMatch(this::hasVerdict) && guard.position() >= through ? 0 : 1;
-    }
-
-    /** A damaged cell is not found to be revoked, and may show that once it has been rebuilt. */
-    private boolean hasVerdict(Ticket ticket) {
-      try {
-        guard.check(List.of(ticket));
-        return true;
-      } catch (Refused why) {
-        return why.isHeld();
-      } catch (IllegalArgumentException foreignByNow) {
-        return false;
-      }
-    }
   }
 }

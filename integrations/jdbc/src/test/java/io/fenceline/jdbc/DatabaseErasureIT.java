@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Erasure.Left;
 import io.fenceline.guard.Guard;
-import io.fenceline.jdbc.DatabaseErasure.Left;
 import io.fenceline.testkit.TestPostgres;
 import java.sql.Connection;
 import java.time.Duration;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
+import io.fenceline.data.CountedPurge;
+import io.fenceline.data.Erasure;
 import io.fenceline.data.ReceiverClock;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +154,40 @@ public final class GuardedValkey {
           page.stream().filter(each -> values.isRevoked(each.value(), each.key())).toList();
       return revoked.isEmpty() ? 0 : number(run(Script.DELETE_UNCHANGED, List.of(), revoked));
     });
+  }
+
+  /**
+   * For a statement of the erasure of these keys. A value that cannot be opened counts as kept. Any
+   * restart or failover counts as a restore, since the server may then have loaded an older copy.
+   */
+  public Erasure erasure() {
+    return new Erasure() {
+      @Override
+      public Left erase(long through) {
+        return new Left(
+            CountedPurge.<RuntimeException>run(
+                guard, through, GuardedValkey.this::showTickets, GuardedValkey.this::purge),
+            "");
+      }
+
+      @Override
+      public String mark() {
+        return new String(Script.RUN.run(server, List.of(), List.of()).get(0), UTF_8);
+      }
+
+      @Override
+      public boolean wasRestoredSince(String mark) {
+        return !mark.equals(mark());
+      }
+    };
+  }
+
+  private void showTickets(Consumer<@Nullable List<Ticket>> to) {
+    var unused =
+        sweep(page -> {
+          page.forEach(each -> to.accept(values.ticketsOf(each.value(), each.key()).orElse(null)));
+          return page.size();
+        });
   }
 
   /**

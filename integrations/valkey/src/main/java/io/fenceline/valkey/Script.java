@@ -11,6 +11,9 @@ enum Script {
   /** Gives the server's time in milliseconds. */
   TIME("return {string.format('%d', now())}"),
 
+  /** Gives a text that is new at each start of the server. */
+  RUN("return {string.match(redis.call('INFO', 'server'), 'run_id:(%x+)')}"),
+
   /** Gives the key's value, or nothing. */
   GET("return {redis.call('GET', KEYS[1]) or nil}"),
 

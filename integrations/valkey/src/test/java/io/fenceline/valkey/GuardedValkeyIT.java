@@ -9,10 +9,12 @@ import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.KeyStores;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
+import io.fenceline.data.Erasure;
 import io.fenceline.data.Ticketed;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
@@ -134,6 +136,31 @@ class GuardedValkeyIT {
     var rewriting = before("KEEPTTL", () -> put(store, "key", value("new", "third")));
     assertThat(leased(new GuardedValkey(guard, ring, rewriting, prefix)::rewrite)).isZero();
     assertThat(read(store, "key")).isEqualTo("third");
+  }
+
+  @Test
+  void anErasureCountsWhatItCannotJudgeAndTakesAnotherServerForARestore(@TempDir Path other)
+      throws Exception {
+    var store = store(jedis);
+    put(store, "live", value("live", "secret"));
+    put(store, "dead", value("dead", "secret"));
+    long through = cluster.revoke("dead", prefix).id();
+    await().atMost(Duration.ofMinutes(1)).until(() -> guard.position() >= through);
+    plain.set(prefix + "stray", "not encrypted");
+    Erasure erasure = store.erasure();
+
+    assertThat(erasure.erase(through).kept()).isOne();
+    assertThat(plain.keys(prefix + "*")).containsOnly(prefix + "live", prefix + "stray");
+    assertThat(erasure.erase(Long.MAX_VALUE).kept()).as("with a table that lags").isEqualTo(2);
+
+    String mark = erasure.mark();
+    assertThat(store(lettuce).erasure().wasRestoredSince(mark)).isFalse();
+    int port = FreePorts.one();
+    try (Permit.Scope own = Gate.exempt();
+        Child second = TestValkey.start(other, port);
+        Jedis client = new Jedis("127.0.0.1", port, 60_000)) {
+      assertThat(store(new JedisScripts(client)).erasure().wasRestoredSince(mark)).isTrue();
+    }
   }
 
   @Test

@@ -140,6 +140,11 @@ final class DataSources
     return List.copyOf(names.keySet());
   }
 
+  /** Those that were first met under this bean. */
+  List<DataSource> guardedPools(String bean) {
+    return guardedPools().stream().filter(pool -> bean.equals(names.get(pool))).toList();
+  }
+
   /** Call it once migrations have run. */
   void verify() {
     names.forEach((source, name) -> {

@@ -33,6 +33,7 @@ import org.springframework.util.function.SingletonSupplier;
 @EnableConfigurationProperties(FencelineProperties.class)
 @Import({
   DataConfiguration.class,
+  ErasureConfiguration.class,
   KafkaConfiguration.class,
   WebConfiguration.class,
   HealthConfiguration.class,

@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.ConfigurationProperties;
@@ -34,7 +35,16 @@ public record FencelineProperties(
     @DefaultValue Jdbc jdbc,
     @DefaultValue Kafka kafka,
     @DefaultValue Cache cache,
+    @DefaultValue Erasure erasure,
     @DefaultValue Gate gate) {
+  /**
+   * Settings for records of erasure.
+   *
+   * @param profile the client.json whose token owns the stores
+   * @param stores for each declared store, the name of its DataSource or Erasure bean
+   */
+  public record Erasure(@Nullable String profile, @DefaultValue Map<String, String> stores) {}
+
   /**
    * Settings for writes that have no permit.
    *

@@ -58,7 +58,7 @@ def current(record: Record) -> Iterator[Violation]:
     sealed = (record.receipts[i].get("completed") for i in ids)
     completed = dict(zip(ids, accumulate((record.local(at["earliest"]) if at else NEVER for at in sealed), max)))
     answers = sorted((got, i) for i, got in record.accepted.items())
-    highest: list[int] = [0, *accumulate((i for _, i in answers), max)]
+    highest = list(accumulate((i for _, i in answers), max, initial=0))
     for page in pages:
         through = page["complete_through"]
         if through and completed.get(through, NEVER) > page["got"] + WALL_SLACK_US:

@@ -53,6 +53,9 @@ The cost is that the others start a page only when the first node has ended it, 
 Ending pages at keys with a certain hash would let all start at once. It was not built, since a page must also end when its
 searches of the history are slow, and nodes would not agree on that.
 
+The node that makes a page now begins the next while the others check this one, so the two scans overlap. It keeps that page for 20 s,
+for two lists at most. A caller that moves to another node wastes one page's work, and loses nothing.
+
 ## Figures
 `fenceline bench size --generated 3e7 affected=9e5`: 30 million grants in 9 million rows, and a revoke that ended 900,000.
 That is the target's ratio at a thirty-third of its size. All processes shared three cores of a machine with a load average

@@ -39,6 +39,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [judging-the-leader](judging-the-leader.md): A leader that speaks but cannot serve is told from a network that is slow everywhere.
 - [losing-a-region](losing-a-region.md): What the loss of a region, or of half a leader, costs.
 - [a-nodes-return](a-nodes-return.md): Retained entries, copies that resume, and a start that reads and replays little.
+- [a-regions-return](a-regions-return.md): A return has no long wait in it, but one client's window can fall behind the peak.
 - [small-rows](small-rows.md): A grant in about 50 bytes, and a migration that stops nothing.
 - [callers-shares](callers-shares.md): A caller gets more of anything only while it holds less than is free.
 - [disk-space](disk-space.md): New grants are refused once no majority has room, and the rest of the disk is for revokes.

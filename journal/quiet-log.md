@@ -39,3 +39,24 @@ No timeout, heartbeat or step of an election was changed, so a failover waits fo
 - **Timers.** Six threads wake 2,000 times a second for 7% of the CPU. The election's could sleep while it is settled, if
   a closed connection woke it. That is 2%, and was not worth a risk to failover.
 - **Followers' probes** stay at 25 ms, since an orderly stop counts a node as gone after 250 ms of silence.
+
+## Why one core is out of reach by trimming
+On 32 cores with 200 agents, 8e37fe18 used 2.6 cores, in one run in which 3.4 were stolen. **The target is missed.** These two measurements of cfaf15eb, with the quick compiler on three
+crowded cores, show why.
+
+| five nodes | cores | runs a second | links between nodes | the core's loop | probing, election, judge and watches |
+| --- | --- | --- | --- | --- | --- |
+| 60 agents and 10 revokes a second | 2.19 | 8,000 | 0.74 | 0.45 | 0.26 |
+| No host and no revoke | 1.39 | 7,600 | 0.60 | 0.23 | 0.27 |
+
+The first row saturated those cores, so its threads slept less often. **A log that does nothing at all uses more than the target.** Its nodes watch each other with about 1,500 messages a second, by arithmetic, and
+a turn on a core costs 180 µs here on average. So fewer entries cannot get there, and nor can the timers, which are a fifth of it. Each kind of message has a timeout that needs it.
+
+| message | what needs its rate |
+| --- | --- |
+| Heartbeats and the leader's probes | The 250 ms of silence, and the width of a receipt's times |
+| Followers' probes | An orderly stop counts a node as gone after 250 ms |
+| Echoes | A leader with dead links is replaced in 0.75 s |
+| Keep-alives on 80 connections | Earlier releases close a connection after a second of silence |
+
+Nothing was changed. What could work is one message for each pair of nodes that does all four jobs, with lanes that stay silent while unused. That needs a new version of the link between nodes.

@@ -21,7 +21,7 @@ function* lines(file) {
   const descriptor = openSync(file, 'r');
   try {
     let rest = '';
-    for (let count; (count = readSync(descriptor, block)) > 0;) {
+    for (let count = readSync(descriptor, block); count > 0; count = readSync(descriptor, block)) {
       const found = (rest + decoder.decode(block.subarray(0, count), { stream: true })).split(/\r?\n/);
       rest = found.pop() ?? '';
       check(rest.length <= LONGEST_ROW, 'a row is too long');

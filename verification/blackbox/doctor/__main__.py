@@ -5,6 +5,7 @@ import importlib
 import json
 import pkgutil
 import sys
+import traceback
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
@@ -12,18 +13,26 @@ from pathlib import Path
 from judge.record import Record, read
 from judge.verdict import violations
 
-from .planting import CASES
+from .planting import CASES, Lacking
 
 PROCESSES = 4
 original: str  # Forked processes inherit it, as it is too large to send.
 
 
-def is_caught(number: int) -> bool:
+def trouble_with(number: int) -> str:
+    """Empty if the judge catches the case."""
     gc.collect()
     record = Record(json.loads(original))
-    CASES[number].doctoring(record)
+    try:
+        CASES[number].doctoring(record)
+    except Lacking as lacking:
+        return f"could not be planted, since {lacking}"
+    except (IndexError, StopIteration) as nothing:
+        search = traceback.extract_tb(nothing.__traceback__)[-1]
+        return f"could not be planted, since the record has nothing for: {search.line}"
     doctored = Record(event for events in record.events.values() for event in events)
-    return CASES[number].promise in {violation.promise for violation in violations(doctored)}
+    broken = {violation.promise for violation in violations(doctored)}
+    return "" if CASES[number].promise in broken else "was planted, and the judge passed it"
 
 
 def main() -> int:
@@ -41,10 +50,11 @@ def main() -> int:
             print("skipped", doctoring.__name__, f"(the record has no '{needs}' line)")
     numbers = [number for number, case in enumerate(CASES) if clean.events[case.needs]]
     with ProcessPoolExecutor(PROCESSES, get_context("fork")) as pool:
-        caught = list(pool.map(is_caught, numbers))
-    for number, was_caught in zip(numbers, caught):
-        print("caught" if was_caught else "MISSED", CASES[number].doctoring.__name__)
-    return 0 if all(caught) else 1
+        troubles = list(pool.map(trouble_with, numbers))
+    for number, trouble in zip(numbers, troubles):
+        name = CASES[number].doctoring.__name__
+        print(f"MISSED {name}: it {trouble}" if trouble else f"caught {name}")
+    return 1 if any(troubles) else 0
 
 
 sys.exit(main())

@@ -14,6 +14,10 @@ class Case(NamedTuple):
     doctoring: Doctoring
 
 
+class Lacking(Exception):
+    """The run did too little for a fault to be planted in its record."""
+
+
 CASES: list[Case] = []
 
 
@@ -28,4 +32,6 @@ def pick(record: Record, kind: str, wanted: Callable[[Json], object] = bool) -> 
         # No receipt speaks of a component that started after the last revoke, so none can lie about it.
         listed = {member["name"] for each in record.events["registry"] for member in each["components"]}
         matches = [event for event in matches if event["by"] in listed]
+    if not matches:
+        raise Lacking(f"none of the record's {len(record.events[kind])} '{kind}' lines suits it")
     return matches[len(matches) // 2]

@@ -62,7 +62,7 @@ public final class Authority {
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
-    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+    } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot make a certificate authority", e);
     }
   }
@@ -141,7 +141,7 @@ public final class Authority {
         draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
       }
       return new Credential(certificate, List.of(sign(draft, key)), keys.getPrivate(), null);
-    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+    } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot issue a credential for " + identity.name(), e);
     }
   }
@@ -208,8 +208,12 @@ public final class Authority {
   }
 
   static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
-      throws GeneralSecurityException, OperatorCreationException {
-    return new JcaX509CertificateConverter()
-        .getCertificate(draft.build(new JcaContentSignerBuilder(Pem.SIGNATURE).build(key)));
+      throws GeneralSecurityException {
+    try {
+      return new JcaX509CertificateConverter()
+          .getCertificate(draft.build(new JcaContentSignerBuilder(Pem.SIGNATURE).build(key)));
+    } catch (OperatorCreationException e) {
+      throw new GeneralSecurityException("cannot sign with that key", e);
+    }
   }
 }

@@ -15,7 +15,6 @@ import java.security.spec.X509EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.bouncycastle.operator.OperatorCreationException;
 
 /**
  * Hosts' certificates that a log node signs with its own key, so that enrolling and renewing need
@@ -63,7 +62,7 @@ public final class HostCertificates {
               node.key());
       return ByteString.copyFrom(issued.getEncoded())
           .concat(ByteString.copyFrom(node.certificate().getEncoded()));
-    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+    } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot issue a certificate for " + host.name(), e);
     }
   }

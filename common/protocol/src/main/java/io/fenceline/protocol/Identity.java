@@ -2,9 +2,10 @@ package io.fenceline.protocol;
 
 import java.security.cert.X509Certificate;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.bouncycastle.asn1.ASN1ObjectIdentifier;
-import org.bouncycastle.asn1.x500.RDN;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -16,6 +17,11 @@ import org.bouncycastle.asn1.x500.style.BCStyle;
  */
 public record Identity(Credential.Role role, String name, String id) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  /** All that {@link #subject} makes, as RFC 2253 writes it: the last field comes first. */
+  private static final Pattern SUBJECT =
+      Pattern.compile(
+          "(?:GENERATION=(?<generation>[0-9]+),)?CN=(?<name>" + NAME + "),OU=(?<role>[a-z]+)");
 
   /** A site is a name, or empty. */
   public static void checkSite(String site) {
@@ -39,18 +45,17 @@ public record Identity(Credential.Role role, String name, String id) {
   }
 
   static Identity of(X509Certificate certificate) {
-    X500Name subject = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    Matcher subject = subjectOf(certificate);
     return new Identity(
-        Credential.Role.valueOf(field(subject, BCStyle.OU).toUpperCase(Locale.ROOT)),
-        field(subject, BCStyle.CN),
+        Credential.Role.valueOf(subject.group("role").toUpperCase(Locale.ROOT)),
+        subject.group("name"),
         certificate.getSerialNumber().toString(16));
   }
 
   /** How often the credential had been renewed when this certificate was made. */
   static int generation(X509Certificate certificate) {
-    X500Name subject = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
-    boolean renewed = subject.getRDNs(BCStyle.GENERATION).length > 0;
-    return renewed ? Integer.parseInt(field(subject, BCStyle.GENERATION)) : 0;
+    String generation = subjectOf(certificate).group("generation");
+    return generation == null ? 0 : Integer.parseInt(generation);
   }
 
   X500Name subject(int generation) {
@@ -62,11 +67,16 @@ public record Identity(Credential.Role role, String name, String id) {
         .build();
   }
 
-  private static String field(X500Name subject, ASN1ObjectIdentifier field) {
-    RDN[] values = subject.getRDNs(field);
-    if (values.length != 1) {
-      throw new IllegalArgumentException("the certificate " + subject + " has no role and name");
+  /** Bouncy Castle could read it too, but the JVM takes a third of a second to verify that jar. */
+  private static Matcher subjectOf(X509Certificate certificate) {
+    String text =
+        certificate
+            .getSubjectX500Principal()
+            .getName(X500Principal.RFC2253, Map.of("2.5.4.44", "GENERATION"));
+    Matcher subject = SUBJECT.matcher(text);
+    if (!subject.matches()) {
+      throw new IllegalArgumentException("the certificate " + text + " has no role and name");
     }
-    return values[0].getFirst().getValue().toString();
+    return subject;
   }
 }

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringReader;
-import java.io.StringWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,10 +18,10 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
-import org.bouncycastle.util.io.pem.PemWriter;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +32,11 @@ final class Pem {
   static final String SIGNATURE = "SHA256withECDSA";
   private static final String CERTIFICATE = "CERTIFICATE";
   private static final String KEY = "PRIVATE KEY";
+
+  /** Bouncy Castle has a reader, but the JVM would verify its signed jar at each start. */
+  private static final Pattern OBJECT =
+      Pattern.compile(
+          "-----BEGIN (?<type>[^-]+)-----(?<content>[A-Za-z0-9+/=\\s]*)(?<end>-----END \\k<type>-----)?");
 
   private final Path file;
   private final String text;
@@ -76,7 +79,7 @@ final class Pem {
         chain.add((X509Certificate) factory.generateCertificate(new ByteArrayInputStream(encoded)));
       }
       return chain;
-    } catch (GeneralSecurityException | IOException | IllegalStateException e) {
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new IOException(file + " is damaged or is not a PEM certificate", e);
     }
   }
@@ -89,7 +92,7 @@ final class Pem {
               .generatePrivate(new PKCS8EncodedKeySpec(objects(KEY).get(0)));
       checkPair(key, certificate);
       return key;
-    } catch (GeneralSecurityException | IOException | IllegalStateException e) {
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new IOException("cannot use the private key " + file + ": " + e.getMessage(), e);
     }
   }
@@ -107,11 +110,12 @@ final class Pem {
 
   private List<byte[]> objects(String type) throws IOException {
     List<byte[]> found = new ArrayList<>();
-    try (PemReader reader = new PemReader(new StringReader(text))) {
-      for (PemObject pem = reader.readPemObject(); pem != null; pem = reader.readPemObject()) {
-        if (pem.getType().equals(type)) {
-          found.add(pem.getContent());
-        }
+    for (Matcher object = OBJECT.matcher(text); object.find(); ) {
+      if (object.group("end") == null) {
+        throw new IOException("its " + object.group("type") + " is damaged or cut short");
+      }
+      if (object.group("type").equals(type)) {
+        found.add(Base64.getMimeDecoder().decode(object.group("content")));
       }
     }
     if (found.isEmpty()) {
@@ -124,17 +128,22 @@ final class Pem {
   static void write(Path file, List<X509Certificate> certificates, @Nullable PrivateKey key)
       throws IOException {
     String permissions = key == null ? "rw-r--r--" : DurableFiles.OWNER_ONLY;
-    StringWriter text = new StringWriter();
-    try (PemWriter writer = new PemWriter(text)) {
+    StringBuilder text = new StringBuilder();
+    try {
       for (X509Certificate certificate : certificates) {
-        writer.writeObject(new PemObject(CERTIFICATE, certificate.getEncoded()));
+        text.append(object(CERTIFICATE, certificate.getEncoded()));
       }
       if (key != null) {
-        writer.writeObject(new PemObject(KEY, key.getEncoded()));
+        text.append(object(KEY, key.getEncoded()));
       }
     } catch (CertificateEncodingException e) {
       throw new IOException("cannot encode " + file, e);
     }
     DurableFiles.write(file, text.toString().getBytes(US_ASCII), permissions);
+  }
+
+  private static String object(String type, byte[] encoded) {
+    String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded);
+    return "-----BEGIN " + type + "-----\n" + lines + "\n-----END " + type + "-----\n";
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.bouncycastle.util.io.pem.PemReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +40,32 @@ class CredentialTest {
       assertThat(Files.getPosixFilePermissions(root.resolve(key)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
+  }
+
+  @Test
+  void filesAreReadAsEditorsAndOtherToolsSaveThem() throws Exception {
+    Credential issued = Authority.create().issueHost("h1");
+    issued.save(root);
+    for (String name : List.of("authority.pem", "certificate.pem", "key.pem")) {
+      Path file = root.resolve(name);
+      String text = Files.readString(file);
+      try (PemReader independent = new PemReader(new StringReader(text))) {
+        assertThat(independent.readPemObject().getContent()).isNotEmpty();
+      }
+      Files.writeString(file, "\ufeffsubject=CN=h1\r\n" + text.strip().replace("\n", " \r\n"));
+    }
+
+    assertThat(Credential.load(root).certificate()).isEqualTo(issued.certificate());
+  }
+
+  @Test
+  void aChainThatIsCutShortIsNotTakenForItsFirstCertificate() throws Exception {
+    Authority.create().issueHost("h1").save(root);
+    Path file = root.resolve("certificate.pem");
+    String text = Files.readString(file);
+    Files.writeString(file, text + text.substring(0, 80));
+
+    assertThatThrownBy(() -> Credential.load(root)).hasMessageContaining("is damaged");
   }
 
   @Test

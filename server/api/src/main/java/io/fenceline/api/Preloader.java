@@ -37,9 +37,6 @@ public final class Preloader {
   }
 
   public static void beginForLogNode() {
-    // These are in two signed jars, which no cache can hold, and which the JVM first verifies.
-    start(() -> Class.forName("org.bouncycastle.asn1.x500.X500Name"));
-    start(() -> Class.forName("org.bouncycastle.operator.OperatorException"));
     start(() -> keyPair("EC", new ECGenParameterSpec("secp256r1")));
     start(() -> ApiProtocol.decode("null".getBytes(US_ASCII), Receipt.class));
     start(() -> keyPair("Ed25519", NamedParameterSpec.ED25519));

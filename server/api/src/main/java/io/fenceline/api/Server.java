@@ -4,12 +4,15 @@ import io.fenceline.api.http.ApiLimits;
 import io.fenceline.base.Clock;
 import io.fenceline.log.LogNode;
 import io.fenceline.log.LogOptions;
+import io.fenceline.log.RocksLibrary;
 import io.fenceline.log.Service;
 import io.fenceline.raft.RaftOptions;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +44,7 @@ public final class Server implements AutoCloseable {
    */
   public static Server start(ServerConfig config, Clock clock, Runnable beforeSync)
       throws IOException {
-    NodeKeys keys = NodeKeys.read(config.keys());
+    NodeKeys keys = readKeysWhileUnpacking(config);
     if (!keys.credential().name().equals(config.name())) {
       throw new IOException(
           "%s holds the keys of %s, not of %s"
@@ -92,6 +95,21 @@ public final class Server implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       node.close();
       throw e;
+    }
+  }
+
+  /**
+   * Each takes a tenth of a start. It waits for both, since a process that exits while it loads a
+   * native library can crash. The node meets any failure of the unpacking again.
+   */
+  private static NodeKeys readKeysWhileUnpacking(ServerConfig config) throws IOException {
+    try (ExecutorService beside = Executors.newSingleThreadExecutor()) {
+      var _ =
+          beside.submit(() -> {
+            RocksLibrary.load();
+            return true;
+          });
+      return NodeKeys.read(config.keys());
     }
   }
 

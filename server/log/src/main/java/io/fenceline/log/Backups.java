@@ -62,7 +62,7 @@ public final class Backups {
    * release.
    */
   public static void checkTables(Path backup) throws IOException {
-    WorkingState.loadRocksDb();
+    RocksLibrary.load();
     try {
       SavedStates.checkState(backup, SavedStates.damagedTables(backup));
       History.check(backup.resolve(SavedStates.HISTORY), true);

@@ -31,7 +31,6 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.NativeLibraryLoader;
 
 /**
  * A node's ledger and history on disk, and their snapshots. None of it outlives the process: each
@@ -85,7 +84,7 @@ final class WorkingState implements AutoCloseable {
       lock.close();
       throw new IOException("another log node is running in " + directory);
     }
-    loadRocksDb();
+    RocksLibrary.load();
     ledgerDirectory = directory.resolve(LEDGER);
     history = History.open(directory.resolve(HISTORY), node, onFatal);
     emptyLedgerDirectory();
@@ -135,19 +134,6 @@ final class WorkingState implements AutoCloseable {
       history.mending().suspect();
     }
     return mendable;
-  }
-
-  /**
-   * RocksDB's library is unpacked where TLS's is, since a data volume may forbid running programs.
-   * It is deleted at once, or each killed node would leave a copy.
-   */
-  static void loadRocksDb() throws IOException {
-    Path temporary = Files.createTempDirectory("fenceline-rocksdb");
-    try {
-      NativeLibraryLoader.getInstance().loadLibrary(temporary.toString());
-    } finally {
-      MoreFiles.deleteRecursively(temporary, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
   }
 
   /** Any thread may call, but only to read the ledger's settings. */

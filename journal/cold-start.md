@@ -93,3 +93,20 @@ cores, with 300,000 grants, one host and 667 revokes a second, took about 11 s u
   made-up one would depose the real leader. Going round the library has a trap: after an operator has started the log from
   some of its nodes, an absent one may hold committed entries that the rest have overwritten.
 - **Unpacking RocksDB's library** is an eighth of the main thread, and could go to the `Preloader`.
+
+## The signed jar held up every thread
+Verifying Bouncy Castle's jar on another thread had not hidden it. A wall-clock profile showed the main thread blocked for nearly a quarter of its start, inside picocli's search for a Groovy class.
+Any search that reaches that jar waits for its lock. So reading a credential no longer uses that library, and only issuing one does. RocksDB's library is now unpacked while the keys are read.
+It was first in the `Preloader`, but a node that refuses its configuration would then exit in the middle of loading C++, which I judged could crash it.
+
+One node of each build started at the same moment on the same ten crowded cores, eight times. The new one served sooner in all eight. The two changes were not timed apart.
+
+| medians | to serving, s | CPU, s |
+| --- | --- | --- |
+| before | 3.02 | 4.24 |
+| after | 2.60 | 3.91 |
+
+Three empty nodes on six crowded cores took 4.7 to 6.3 s to an acceptance, and starts in turn could not tell the builds apart. **The aim of 4 s is not shown to be met.** No start at full size was timed.
+
+What is left is flat. Of a node's CPU in its first seconds, a third is the compilers', a fifth is loading classes, and a tenth is linking some 1,200 lambdas, which the cache does not hold here. The largest single
+parts are Jackson's first mapper, Logback's XML and the JDK's table for P-256, at 0.06 to 0.11 s each. The API is built only after the log has opened, and takes a third of `Server.start`, so overlapping those two is the next step.

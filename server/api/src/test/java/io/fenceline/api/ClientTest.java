@@ -239,7 +239,7 @@ class ClientTest {
     return revocations;
   }
 
-  private static Answer accepted(long id) {
+  static Answer accepted(long id) {
     return Answer.newBuilder().setFirstPosition(id).setEvent(2).build();
   }
 }

@@ -10,6 +10,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Profile;
 import io.fenceline.client.Revocation;
 import io.fenceline.drill.load.ClosedLoop;
 import io.fenceline.drill.load.OpenLoop;
@@ -39,6 +40,9 @@ import picocli.CommandLine.Option;
 final class FleetRevokerCommand implements Callable<Integer> {
   private static final int BULK_BATCH = 1_000;
   private static final int BULK_CALLERS = 4;
+
+  /** The client has given up by then, so a late receipt counts as late, and not as missing. */
+  private static final Duration LONGEST_WAIT = Profile.DEFAULT_PATIENCE.plusSeconds(12);
 
   @Mixin final FleetPlan plan = new FleetPlan();
 
@@ -154,8 +158,9 @@ final class FleetRevokerCommand implements Callable<Integer> {
         load.sample();
       }
     }
-    while (completes.nanos().getTotalCount() < measured
-        && plan.nowMillis() < plan.millis() + Schedule.DRAIN.toMillis()) {
+    long endMillis = plan.nowMillis() + LONGEST_WAIT.toMillis();
+    while (completes.nanos().getTotalCount() + failures.size() < measured
+        && plan.nowMillis() < endMillis) {
       Thread.sleep(Duration.ofMillis(50));
     }
     long neverCompleted = measured - completes.nanos().getTotalCount();

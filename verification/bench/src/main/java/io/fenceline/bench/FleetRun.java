@@ -32,6 +32,8 @@ record FleetRun(JsonNode revoker, List<JsonNode> machines) {
         total("wrong_refusals") + Arrays.stream(stale).filter(ms -> ms > bound).count());
     report.put("stalest_effect_ms", Arrays.stream(stale).max().orElse(0));
     report.put("never_completed", revoker.required("never_completed").asLong());
+    report.put("never_accepted", revoker.path("never_accepted").asLong());
+    report.putObject("failures").setAll(revoker.withObjectProperty("failures"));
     report.put("receipts_of_wrong_size", revoker.required("receipts_of_wrong_size").asLong());
     report.put("wrong_grants", revoker.path("wrong_grants").asLong());
     report.put("elections", (long) Arrays.stream(series("new_terms")).sum());

@@ -54,6 +54,18 @@ class FleetRunTest {
   }
 
   @Test
+  void saysWhyRevokesGotNoReceipt() {
+    ObjectNode revoker = revoker().put("never_completed", 7).put("never_accepted", 5);
+    revoker.putObject("failures").put("not sent", 5).put("no answer", 2);
+
+    JsonNode report = new FleetRun(revoker, List.of(machine(_ -> 100))).report();
+
+    assertThat(report.get("never_accepted").asInt()).isEqualTo(5);
+    assertThat(report.get("failures")).isEqualTo(revoker.get("failures"));
+    assertThat(FleetRun.passed(report)).isFalse();
+  }
+
+  @Test
   void aCutEndsWithTheLastFailedDialAndOneDeadNodeIsNone() {
     var answered = new TreeMap<Long, Boolean>();
     for (long ms = 0; ms < 9_000; ms += 10) {

@@ -44,5 +44,11 @@ final class ClientTimings {
   /** A receipt that a follower has not given by now is asked of the leader, which has it first. */
   static final long LATE_RECEIPT = 1_000;
 
+  /**
+   * How long an accepted revoke waits at least, if its patience is as long: two fence waits and
+   * more.
+   */
+  static final long RECEIPT = 10_000;
+
   private ClientTimings() {}
 }

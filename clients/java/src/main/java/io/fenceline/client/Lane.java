@@ -56,6 +56,9 @@ final class Lane {
     /** As of when it was queued, since a queue's order must not change under it. */
     boolean urgent;
 
+    /** Its deadline once it is accepted, which is never the earlier. */
+    long receiptByNanos;
+
     int overloads;
     String lastRefusal = "";
 
@@ -63,6 +66,7 @@ final class Lane {
       this.call = call;
       this.route = route;
       this.deadlineNanos = deadlineNanos;
+      this.receiptByNanos = deadlineNanos;
       this.bytes = call.bodyBytes();
     }
   }
@@ -222,7 +226,7 @@ final class Lane {
     for (Open entry : open) {
       if (entry.call.finished()) {
         forget(entry);
-      } else if (nowNanos - entry.deadlineNanos > 0) {
+      } else if (isOutOfTime(entry, nowNanos)) {
         giveUp(entry);
       } else if (shouldMove(entry, nowNanos)) {
         retry(entry);
@@ -235,6 +239,19 @@ final class Lane {
       each.values().forEach(queue -> queue.removeIf(entry -> entry.call.finished()));
       each.values().removeIf(Queue::isEmpty);
     }
+  }
+
+  /** A revoke that has spent its patience in a queue still has the time that a receipt may need. */
+  private boolean isOutOfTime(Open entry, long nowNanos) {
+    long receiptNanos = Math.min(patience.toNanos(), MILLISECONDS.toNanos(ClientTimings.RECEIPT));
+    if (entry.deadlineNanos - nowNanos > receiptNanos) {
+      return false;
+    }
+    if (!entry.call.isAccepted()) {
+      entry.receiptByNanos = nowNanos + receiptNanos;
+      return nowNanos - entry.deadlineNanos > 0;
+    }
+    return nowNanos - entry.receiptByNanos > 0;
   }
 
   private boolean shouldMove(Open entry, long nowNanos) {
@@ -280,7 +297,11 @@ final class Lane {
     if (parts.isEmpty()) {
       return false;
     }
-    parts.forEach(part -> enqueue(track(part, entry.route, entry.deadlineNanos)));
+    for (Call part : parts) {
+      Open next = track(part, entry.route, entry.deadlineNanos);
+      next.receiptByNanos = entry.receiptByNanos;
+      enqueue(next);
+    }
     entry.current = null;
     forget(entry);
     if (closed) {
@@ -359,6 +380,7 @@ final class Lane {
       return first;
     }
     Open entry = track(joined, first.route, last.deadlineNanos);
+    entry.receiptByNanos = last.receiptByNanos;
     forget(first);
     if (closed) {
       close();

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts single revokes into groups, each of which is one call.
@@ -56,10 +57,9 @@ final class RevokeGatherer {
 
   /** Any thread may call. */
   void submit(SingleRevoke revoke) {
-    if (unaccepted.get() >= capacity || open.get() >= AWAITED_PER_CAPACITY * capacity) {
-      revoke
-          .revocation()
-          .fail(OVERLOADED.retryAfter(100, "this client has " + open + " revokes open"));
+    String full = whyFull();
+    if (full != null) {
+      revoke.revocation().fail(OVERLOADED.retryAfter(100, "this revoke was not sent: " + full));
       return;
     }
     unaccepted.incrementAndGet();
@@ -77,6 +77,17 @@ final class RevokeGatherer {
     } else {
       schedule();
     }
+  }
+
+  private @Nullable String whyFull() {
+    if (unaccepted.get() >= capacity) {
+      return "the log is behind or out of reach, and has yet to accept %d of this client's revokes"
+          .formatted(unaccepted.get());
+    }
+    return open.get() >= AWAITED_PER_CAPACITY * capacity
+        ? "receipts are late, as when hosts are slow, and this client has %d revokes open"
+            .formatted(open.get())
+        : null;
   }
 
   /** Fails what has not reached the lane, which must be closed. */

@@ -1,6 +1,7 @@
 package io.fenceline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.receipt.Receipt;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
  */
 class ClientBacklogTest {
   private static final int PATIENCE_MILLIS = 15_000;
+  private static final int FENCE_WAIT_MILLIS = 4_400;
   private static final int WINDOW = 512;
   private static final int ELECTION_MILLIS = 280;
   private static final int REVOKES_PER_MILLI = 10;
@@ -33,7 +35,7 @@ class ClientBacklogTest {
           List.of("n1:1", "n2:2"),
           Duration.ofMillis(PATIENCE_MILLIS),
           new Lane.Limits(ClientTimings.SILENCE, WINDOW, 60_000, 32 << 20));
-  private final RevokeGatherer gatherer = new RevokeGatherer(lane, time, 60_000);
+  private RevokeGatherer gatherer = new RevokeGatherer(lane, time, 60_000);
   private final List<SingleRevoke> revokes = new ArrayList<>();
 
   @BeforeEach
@@ -96,6 +98,46 @@ class ClientBacklogTest {
     time.pass(2);
 
     assertThat(revokes.get(0).revocation().accepted()).isCompletedWithValue(acceptance(0));
+  }
+
+  @Test
+  void aRevokeThatIsAcceptedAtTheEndOfItsPatienceStillWaitsForItsReceipt() {
+    SingleRevoke revoke = revoke();
+    time.pass(PATIENCE_MILLIS - 500);
+    accept(old.last());
+    time.pass(1_000);
+    old.kill();
+    elect();
+    time.pass(FENCE_WAIT_MILLIS);
+
+    assertThat(revoke.revocation().complete()).isNotDone();
+    assertThat(next.last().exchange).isEqualTo(Exchange.receiptsWait(List.of(1L)));
+  }
+
+  @Test
+  void thatWaitEndsToo() {
+    SingleRevoke revoke = revoke();
+    time.pass(PATIENCE_MILLIS - 500);
+    accept(old.last());
+
+    time.pass(ClientTimings.RECEIPT + ClientTimings.SWEEP + ClientTimings.TICK);
+
+    assertThatThrownBy(revoke.revocation()::await).hasMessageContaining("accepted as receipt 1");
+  }
+
+  @Test
+  void aRefusalSaysWhetherTheLogOrTheReceiptsAreBehind() {
+    gatherer = new RevokeGatherer(lane, time, 1);
+    for (int i = 0; i < 10; i++) {
+      SingleRevoke taken = revoke();
+      time.pass(5);
+      assertThatThrownBy(revoke().revocation()::await).hasMessageContaining("the log is behind");
+      accept(old.last());
+      time.pass(5);
+      assertThat(taken.revocation().accepted()).isCompleted();
+    }
+
+    assertThatThrownBy(revoke().revocation()::await).hasMessageContaining("hosts are slow");
   }
 
   private void peak(int millis) {

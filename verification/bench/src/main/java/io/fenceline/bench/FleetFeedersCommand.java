@@ -30,7 +30,8 @@ final class FleetFeedersCommand implements Callable<Integer> {
     Authority authority = plan.authority();
     List<Feeder> feeders = new ArrayList<>();
     for (String address : addresses) {
-      String name = "feeder-%d-%d-%d".formatted(plan.startEpochSeconds, index, feeders.size());
+      String name =
+          "feeder-%d-%d-%d".formatted(plan.start.plannedEpochSeconds, index, feeders.size());
       feeders.add(
           new Feeder(Addresses.resolve(address), logs, authority.issueFeeder(name), plan.site));
     }
@@ -50,7 +51,7 @@ final class FleetFeedersCommand implements Callable<Integer> {
           .put("bytes_to_agents", counts.bytesToAgents());
     }
     System.out.println(report);
-    plan.schedule.sleepUntilOver(plan.startEpochSeconds);
+    plan.schedule.sleepUntilOver(plan.start.epochSeconds());
     return 0;
   }
 }

@@ -77,7 +77,7 @@ final class FleetGrants {
   private @Nullable Instant endOf(FleetPlan plan, int n) {
     long millis = n * 1_000L / perSecond + LIFE_MILLIS;
     return (long) n * endsPerSecond % perSecond < endsPerSecond && millis < plan.millis()
-        ? Instant.ofEpochSecond(plan.startEpochSeconds).plusMillis(millis)
+        ? Instant.ofEpochSecond(plan.start.epochSeconds()).plusMillis(millis)
         : null;
   }
 }

@@ -101,6 +101,7 @@ final class FleetHostsCommand implements Callable<Integer> {
 
     ObjectNode report = Report.of("fleet-hosts").put("agents", agents).put("guards", guards.size());
     report.put("set_up_ms", setUpMillis);
+    plan.start.ready("hosts-" + index);
     // Otherwise the first young collection copies every agent, and stops them all meanwhile.
     plan.sleepUntil(-SETTLE_MILLIS);
     System.gc();
@@ -120,7 +121,7 @@ final class FleetHostsCommand implements Callable<Integer> {
       cutList.addObject().put("began_ms", cut.beganMillis()).put("healed_ms", cut.healedMillis());
     }
     System.out.println(report);
-    plan.schedule.sleepUntilOver(plan.startEpochSeconds);
+    plan.schedule.sleepUntilOver(plan.start.epochSeconds());
     return checks.wrongRefusals() == 0 ? 0 : 1;
   }
 
@@ -130,7 +131,7 @@ final class FleetHostsCommand implements Callable<Integer> {
     return IntStream.range(index * agents, (index + 1) * agents)
         .parallel()
         .mapToObj(number -> {
-          String name = "host-" + plan.startEpochSeconds + "-" + number;
+          String name = "host-" + plan.start.plannedEpochSeconds + "-" + number;
           return stalling(
               AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name))
                   // Thousands of hosts share this process, which cannot give each a thread and a

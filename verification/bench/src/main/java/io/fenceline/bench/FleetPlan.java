@@ -29,8 +29,7 @@ final class FleetPlan {
   @Option(names = "--cluster", required = true, description = "A copy of what init made.")
   Path cluster = Path.of("");
 
-  @Option(names = "--start", required = true, description = Schedule.START_HELP)
-  long startEpochSeconds;
+  @Mixin final FleetStart start = new FleetStart();
 
   @Option(names = "--grants", description = "Grants that the revoker loads before the start.")
   int grants = 10_000_000;
@@ -59,7 +58,8 @@ final class FleetPlan {
     if (grants <= KEPT + ticks()) {
       throw new IllegalArgumentException("this run needs over " + (KEPT + ticks()) + " grants");
     }
-    return new Population(Long.toString(startEpochSeconds, Character.MAX_RADIX), grants, APPS);
+    return new Population(
+        Long.toString(start.plannedEpochSeconds, Character.MAX_RADIX), grants, APPS);
   }
 
   /** The log nodes' agent ports. */
@@ -94,11 +94,12 @@ final class FleetPlan {
   }
 
   long nowMillis() {
-    return System.currentTimeMillis() - startEpochSeconds * 1_000;
+    return System.currentTimeMillis() - start.epochSeconds() * 1_000;
   }
 
   void sleepUntil(long millisAfterStart) throws InterruptedException {
-    Schedule.sleepUntil(Instant.ofEpochSecond(startEpochSeconds).plusMillis(millisAfterStart));
+    Schedule.sleepUntil(
+        Instant.ofEpochSecond(start.awaitEpochSeconds()).plusMillis(millisAfterStart));
   }
 
   static Target marked(Population population, int tick) {

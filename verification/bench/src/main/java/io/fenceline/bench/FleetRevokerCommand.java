@@ -40,6 +40,7 @@ import picocli.CommandLine.Option;
 final class FleetRevokerCommand implements Callable<Integer> {
   private static final int BULK_BATCH = 1_000;
   private static final int BULK_CALLERS = 4;
+  private static final Duration LOADING = Duration.ofMinutes(3);
 
   /** The client has given up by then, so a late receipt counts as late, and not as missing. */
   private static final Duration LONGEST_WAIT = Profile.DEFAULT_PATIENCE.plusSeconds(12);
@@ -102,13 +103,15 @@ final class FleetRevokerCommand implements Callable<Integer> {
     ObjectNode report = Report.of("fleet-revoker").put("components", components);
     report.put("bound_ms", files.configs().getFirst().lease().boundMillis());
     report.put("warmup_ms", plan.warmupMillis()).put("grants", plan.grants);
-    long startMillis = plan.startEpochSeconds * 1_000;
-    Report.putMeasured(report, startMillis + plan.warmupMillis(), startMillis + plan.millis());
-    try (FencelineClient client = FencelineClient.open(files.profile())) {
-      report.put("grants_loaded_per_s", population.load(client));
+    try (FencelineClient loader = FencelineClient.open(files.profile().withPatience(LOADING));
+        FencelineClient client = FencelineClient.open(files.profile())) {
+      report.put("grants_loaded_per_s", population.load(loader));
       if (plan.nowMillis() > 0) {
         throw new IllegalStateException("loading took until after the start: give a later one");
       }
+      plan.start.ready("revoker");
+      long startMillis = plan.start.awaitEpochSeconds() * 1_000;
+      Report.putMeasured(report, startMillis + plan.warmupMillis(), startMillis + plan.millis());
       Future<Long> batches = Threads.submit(() -> revokeInBulk(client, population));
       Future<Long> wrongGrants = Threads.submit(() -> newGrants.run(plan, client));
       Future<Double> busiest = Threads.submit(() -> ThreadLoad.busiest(plan));

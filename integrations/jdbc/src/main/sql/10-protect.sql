@@ -289,6 +289,7 @@ BEGIN
       coalesce('SET DEFAULT ' || pg_get_expr(adbin, adrelid), 'DROP DEFAULT')), ';')
     FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''
     WHERE attrelid = part AND attnum > 0 AND NOT attisdropped), '');
+  PERFORM fenceline_guard.add_row_cast(shown::regclass, part);
   IF is_new THEN
     PERFORM fenceline_guard.copy_grants(part, shown::regclass);
     EXECUTE format('COMMENT ON VIEW %s IS %L', shown, format('A dump of this view has no rows. Fenceline keeps them in %s, so dump that too.', part));

@@ -49,14 +49,15 @@ BEGIN
   INSERT INTO fenceline_guard.migrating VALUES (2, fenceline_guard.before_migration(parts));
   FOR each IN
     SELECT t.*, v.relname, ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = stored) AS policies, fenceline_guard.purger_of(stored) AS purger,
-      coalesce(pg_partition_root(stored), stored) = stored AS is_root
+      coalesce(pg_partition_root(stored), stored) = stored AS is_root, (fenceline_guard.row_types(stored))[1]::regtype::text AS row_type
     FROM fenceline_guard.tables t JOIN pg_class v ON v.oid = shown WHERE stored = ANY (parts) ORDER BY stored
   LOOP
     PERFORM fenceline_guard.require_own_policies_on(each.shown), fenceline_guard.keep_defaults(each.stored);
     definitions := fenceline_guard.definitions_on(each.shown);
+    PERFORM fenceline_guard.release_row_type(each.shown, each.stored);
     EXECUTE format('ALTER VIEW %s RENAME TO fenceline_leaving', each.shown);
     EXECUTE format('ALTER TABLE %s RENAME TO %I', each.stored, each.relname);
-    EXECUTE array_to_string(definitions, ';');
+    EXECUTE fenceline_guard.with_cast_to(array_to_string(definitions, ';'), each.stored, each.row_type);
     PERFORM fenceline_guard.copy_grants(each.shown, each.stored);
     EXECUTE format('DROP VIEW %s; DROP POLICY fenceline ON %s', each.shown, each.stored);
     EXECUTE coalesce('DROP STATISTICS ' || fenceline_guard.definer_check_on(each.stored), '');

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,10 +249,5 @@ class MigrationsIT extends Patients {
       assertThat(migration.get()).isOne();
     }
     await().until(() -> purge.run() == 0 && count("t_stored") == 1);
-  }
-
-  private void migrate(String sql) throws SQLException {
-    postgres.execute(
-        withTickets("SET search_path = s; SELECT fenceline_guard.begin_migration(); " + sql));
   }
 }

@@ -76,6 +76,11 @@ abstract class Patients extends Database implements TicketScope {
     }
   }
 
+  void migrate(String sql) throws SQLException {
+    postgres.execute(
+        withTickets("SET search_path = s; SELECT fenceline_guard.begin_migration(); " + sql));
+  }
+
   /** The first column of its rows, or its count. */
   List<String> run(String sql) throws SQLException {
     return run(connection, sql);

@@ -40,11 +40,24 @@ the slowest of ten was 4.3 s. The cores were saturated, by the callers too, so t
 By arithmetic, the goal needs a flood's work in flight cut to about one commit's worth whenever anyone else calls. Between regions, 500 revokes in flight at 60 ms are 8,000 a second, which would slow the storm itself. It was not built.
 
 ## What is still shared in order of arrival
-The log is one queue, so a modest caller waits behind whatever is in flight. So are the API's event loops, its connections (which have no token until their first request), and the budget for requests on large rows.
+The log is one queue, so a modest caller waits behind whatever is in flight. So are the API's event loops, and the budget for requests on large rows.
+
+## Connections
+A node closed every new connection at its limit, so one caller that leaked them kept all others out. A connection has no token until its first request, and a probe never has one. So it counts for its address first, and
+then for its first token (`ConnectionPlaces`).
+
+| Option | Why not |
+| --- | --- |
+| The rule of `Shares` | A lone token would get half, and the total cannot be doubled, since it is a share of the open files. And a share only refuses: a caller's leaked connections would keep out its own new ones. |
+| Closing the oldest idle connection of anyone | A leak would close the quiet connections of modest callers first. |
+| Closing busy connections too | A caller that is simply overloaded would end a call in flight with each new one, and finish none. |
+
+So whoever has fifteen times as many as are free loses its oldest idle one, and gets 429 if it has none. `LeakedConnectionsIT` counted the connections that were served, which is now all of them. It counts those that still
+answer afterwards, against the same bounds, and also requires that a newcomer is served.
 
 ## Tests that changed with the rule
 `AdmissionTest` makes its old checks through the new accounts. `RefusalTest` expected every grant to be refused while revokes queue, and now expects that of the 65th. `LimitsIT` reached the million apps with one
 token, and now needs about 45. It was not run before the change landed, and failed until it was rewritten.
 
 ## What to do next
-Run `BusyCallersIT` with `ROUNDS=300` on a quiet machine, with the callers on other cores, to learn where a modest caller waits. Then share out [connections](bugs/busy-callers-slow-others.md).
+Run `BusyCallersIT` with `ROUNDS=300` on a quiet machine, with the callers on other cores, to learn where a modest caller waits.

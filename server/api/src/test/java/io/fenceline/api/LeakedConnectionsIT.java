@@ -30,15 +30,16 @@ class LeakedConnectionsIT {
       assertThat(http.get("/healthz").status()).isEqualTo(200);
 
       Queue<RawCaller> leaked = new ConcurrentLinkedQueue<>();
-      long open =
-          IntStream.range(0, FILES * 5 / 8)
-              .boxed()
-              .gather(Gatherers.mapConcurrent(16, _ -> isServed(http, leaked)))
-              .filter(served -> served)
-              .count();
+      IntStream.range(0, FILES * 5 / 8)
+          .boxed()
+          .gather(Gatherers.mapConcurrent(16, _ -> isServed(http, leaked)))
+          .forEach(_ -> {});
       leaked.forEach(cluster::closing);
 
+      long open = leaked.stream().filter(LeakedConnectionsIT::isAnswered).count();
       assertThat(open).isBetween(FILES / 4L, FILES / 2L);
+      Http newcomer = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_1_1);
+      assertThat(newcomer.get("/v1/status").status()).isEqualTo(200);
       assertThat(http.send("POST", "/v1/compactions", "").status()).isEqualTo(200);
     }
   }
@@ -60,6 +61,10 @@ class LeakedConnectionsIT {
       assertThat(http.send("POST", "/v1/compactions", "").status()).isEqualTo(200);
       client.revoke(Targets.patient("after")).await();
     }
+  }
+
+  private static boolean isAnswered(RawCaller caller) {
+    return catchThrowable(() -> caller.head("GET /healthz", "a: b").lineStarting("{")) == null;
   }
 
   private static boolean isServed(Http http, Queue<RawCaller> leaked) {

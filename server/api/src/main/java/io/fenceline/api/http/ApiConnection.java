@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.Optional;
 
 /** One caller's connection, and whether it is in use. Its event loop owns it. */
-final class ApiConnection {
+final class ApiConnection implements ConnectionPlaces.Connection {
   /** Only a whole request head keeps a connection open, so trickling bytes does not. */
   private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(5);
 
@@ -34,10 +34,13 @@ final class ApiConnection {
   private final StampedTls tls;
   private final Context loop;
   private final UnsentReplies unsent;
+  private final ConnectionPlaces places;
   private final ChannelHandlerContext channel;
   private final long idleNanos;
   private long deadlineNanos = System.nanoTime() + FIRST_REQUEST_NANOS;
   private int openCalls;
+  private boolean hasShownToken;
+  private boolean hasPlace = true;
   private long headsDecoded;
   private long headsServed;
   private long sentAfter;
@@ -50,11 +53,13 @@ final class ApiConnection {
       StampedTls tls,
       Context loop,
       UnsentReplies unsent,
+      ConnectionPlaces places,
       Duration idle) {
     this.connection = connection;
     this.tls = tls;
     this.loop = loop;
     this.unsent = unsent;
+    this.places = places;
     idleNanos = idle.toNanos();
     channel = ((ConnectionBase) connection).channelHandlerContext();
     sentAfter = tls.positionAtStartOf(channel.pipeline());
@@ -113,6 +118,27 @@ final class ApiConnection {
     return uploadedNanos;
   }
 
+  /** It counts for the first token that it shows. Returns whether that token has room for it. */
+  boolean admits(String token) {
+    if (!hasShownToken) {
+      hasShownToken = true;
+      hasPlace = channel.channel().isOpen() && places.take(this, token);
+    }
+    return hasPlace;
+  }
+
+  /** Call this once a refusal has left. */
+  void closeIfPlaceless() {
+    if (!hasPlace) {
+      var _ = connection.close();
+    }
+  }
+
+  @Override
+  public boolean hasOpenCalls() {
+    return openCalls > 0;
+  }
+
   void callBegan() {
     openCalls++;
   }
@@ -133,7 +159,8 @@ final class ApiConnection {
   }
 
   /** Closes below HTTP and TLS, which would first wait for the caller to read what is queued. */
-  void cutOff() {
+  @Override
+  public void cutOff() {
     var _ =
         Optional.ofNullable(channel.pipeline().firstContext()).map(ChannelHandlerContext::close);
   }

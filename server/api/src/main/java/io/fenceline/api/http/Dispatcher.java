@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.METHOD_NOT_ALLOWED;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
+import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -62,7 +63,8 @@ public record Dispatcher(
       Token token = access.identify(endpoint, request.getHeader("authorization"));
       run(endpoint, admit(http, endpoint, token), http);
     } catch (RuntimeException e) {
-      var _ = sendUncharged(http, label, refusal(request, label, e));
+      sendUncharged(http, label, refusal(request, label, e))
+          .onComplete(_ -> http.connection().closeIfPlaceless());
     }
   }
 
@@ -70,6 +72,11 @@ public record Dispatcher(
     try {
       if (token != null) {
         access.check(endpoint, token);
+        if (!http.connection().admits(token.id())) {
+          throw OVERLOADED.retryAfter(
+              endpoint.kind().retryMillis,
+              "this token has its share of this node's connections; send several requests on each");
+        }
       }
       return new ApiCall(
           http, token, parameters(http.request(), endpoint), admission, endpoint.kind());

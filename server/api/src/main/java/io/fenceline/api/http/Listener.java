@@ -21,6 +21,7 @@ public final class Listener extends VerticleBase {
   private final Dispatcher dispatcher;
   private final ApiLimits limits;
   private final UnsentReplies unsent;
+  private final ConnectionPlaces places;
   private final Map<HttpConnection, ApiConnection> connections = new HashMap<>();
   private KeyCertOptions served;
 
@@ -37,6 +38,7 @@ public final class Listener extends VerticleBase {
     this.dispatcher = dispatcher;
     this.limits = limits;
     unsent = new UnsentReplies(limits.unsentBytesPerLoop());
+    places = new ConnectionPlaces(limits.connectionsPerLoop());
   }
 
   @Override
@@ -64,12 +66,16 @@ public final class Listener extends VerticleBase {
   }
 
   private void connected(HttpConnection connection) {
-    if (connections.size() >= limits.connectionsPerLoop()) {
+    var opened = new ApiConnection(connection, tls, context, unsent, places, limits.idle());
+    if (!places.take(opened, "from " + connection.remoteAddress().hostAddress())) {
       var _ = connection.close();
       return;
     }
-    connections.put(connection, new ApiConnection(connection, tls, context, unsent, limits.idle()));
-    connection.closeHandler(_ -> connections.remove(connection));
+    connections.put(connection, opened);
+    connection.closeHandler(_ -> {
+      connections.remove(connection);
+      places.giveBack(opened);
+    });
     connection.exceptionHandler(_ -> {});
   }
 

@@ -51,6 +51,9 @@ public final class Limits {
   /** Past that limit, each live grant still has room for so many holds of connectors. */
   public static final int CONNECTORS_HOLDS_PER_GRANT = 3;
 
+  /** And the patient has room for so many holds of her as a whole. */
+  public static final int WHOLE_HOLDS_PER_PATIENT = 16;
+
   /** The open holds and bars of whole apps, which every node keeps in memory. */
   public static final int APP_HOLDS = 100_000;
 

@@ -259,6 +259,19 @@ class HoldsTest extends OnOneNode {
     assertThat(states()).containsOnly("held");
   }
 
+  @Test
+  void oneAppsHoldsLeavePlacesForThePatientAsAWhole() {
+    Target absent = target("p1", "diary", "never granted");
+    ask(holding("a", Collections.nCopies(Limits.HOLDS_PER_PATIENT, absent).toArray(Target[]::new)));
+    Target whole = target("p1", "", "");
+    for (int i = 0; i < Limits.WHOLE_HOLDS_PER_PATIENT; i++) {
+      assertThat(hold("case " + i, whole)).isPositive();
+    }
+    assertThat(states()).startsWith("held");
+    assertThat(ask(holding("one more", whole)).getRejection().getReason())
+        .contains("1000 open holds");
+  }
+
   static Request.Builder holding(String reference, Target... targets) {
     Request.Builder request = Request.newBuilder();
     request

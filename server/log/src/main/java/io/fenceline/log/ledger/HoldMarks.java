@@ -38,6 +38,10 @@ final class HoldMarks {
         .count();
   }
 
+  int ofAllApps() {
+    return marks.get(new Key("", "")).size();
+  }
+
   void add(HoldMark mark) {
     marks.put(new Key(mark.getApp(), mark.getScope()), mark);
   }

@@ -41,6 +41,7 @@ record HoldRequests(
     EndDates ends,
     RequestCosts costs) {
 
+  private static final int FIRST_VERSION_OF_WHOLE_PLACES = 8;
   private static final int FIRST_VERSION_OF_KEPT_PLACES = 7;
 
   boolean isRepeat(HoldRequest request) {
@@ -178,7 +179,8 @@ record HoldRequests(
       if (!patient.isEmpty()
           && patients.of(i).holdCount() + added.count(patient) > Limits.HOLDS_PER_PATIENT
           && !isOfDoubtedEnds(request)
-          && !hasKeptPlace(request, patients.of(i))) {
+          && !hasKeptPlace(request, patients.of(i))
+          && !hasPlaceAsAWhole(request, patients.of(i))) {
         throw Grants.full(i, "a patient can have " + Limits.HOLDS_PER_PATIENT + " open holds");
       }
       boolean mustHold =
@@ -215,6 +217,14 @@ record HoldRequests(
         && epochs.find(patient, grant).stream().map(patient::get).anyMatch(epochs::isLive)
         && patient.holds().ofConnectorsOn(grant.getApp(), grant.getScope())
             < Limits.CONNECTORS_HOLDS_PER_GRANT;
+  }
+
+  /** No app's holds may keep an operator from stopping all of a patient's access. */
+  private boolean hasPlaceAsAWhole(HoldRequest request, Patient patient) {
+    return RowsVersion.entries(cells.epochs().head()) >= FIRST_VERSION_OF_WHOLE_PLACES
+        && request.getTargetsCount() == 1
+        && request.getTargets(0).getApp().isEmpty()
+        && patient.holds().ofAllApps() < Limits.WHOLE_HOLDS_PER_PATIENT;
   }
 
   void lift(LiftRequest request, Moment accepted, Answer.Builder answer) throws Rejected {

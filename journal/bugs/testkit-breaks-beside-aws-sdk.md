@@ -25,3 +25,18 @@ read from loopback.
 
 A BOM that pins 4.1, or a library that names 4.1 directly and is listed first, still wins. The manual says to import
 Netty's own BOM then.
+
+## The other artifacts
+
+Twelve artifacts were then resolved by Maven behind each of five neighbours: the SDKs of AWS, Azure and Google, gRPC, and Spring Boot 3's BOM. A throw-away program listed the references that resolve when the artifact is
+alone, and no longer do. The Spring starter and the Keycloak provider were left out, since their own tests run them in their hosts.
+
+| Pair | What happened | Now |
+| --- | --- | --- |
+| The verifier and Azure | Jackson's annotations were 2.18 under databind 2.23, and writing a report failed | Its POM names all three modules, and it ran |
+| The kit and Azure | The agent got no lease. The classes of tcnative, the DNS resolver and the native libraries were Azure's | Its POM and the agent's name them, and the kit ran |
+| The kit and AWS or Azure | SLF4J was 1.7, which lacks `atWarn`. The kit starts without calling it | Its POM names 2.0 |
+| The kit behind gRPC | It failed to start on Guava for Android | The two are equally near, so the kit must be listed first |
+| The kit or the agent under Spring Boot 3's BOM | Netty is pinned to 4.1 | As before |
+
+The list of references missed the native libraries, which only a run showed: after the classes were mended, it was empty and the kit still got no lease. No test has Azure's SDK, which the build does not otherwise need.

@@ -5,4 +5,5 @@ kept every other app from a new grant of another patient, even after the whole a
 
 The limits bound the size of a patient's row, and count by patient. A share for each app would lower what one app may have, which existing rows may already exceed, and it is a rule of the ledger, so it needs the entries' version.
 
-The worst part is mended: past the limit a patient still has 16 places for holds of her as a whole, which no confined token can place. `HoldsTest` checks that. Her grants, other apps' narrow holds and the holds of whole apps have no such places.
+The worst part is mended: past the limit a patient still has 16 places for holds of her as a whole, which no confined token can place. `HoldsTest` checks that. Other apps' narrow holds and the holds of whole apps have no such places. Her grants are
+[shared out](confined-token-uses-up-a-patient.md) among confined tokens' apps.

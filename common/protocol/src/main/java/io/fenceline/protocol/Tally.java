@@ -2,7 +2,6 @@ package io.fenceline.protocol;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.primitives.Longs;
 import io.fenceline.protocol.pb.HostAnswers;
 import io.fenceline.protocol.pb.HostList;
 import io.fenceline.protocol.pb.Report;
@@ -24,13 +23,8 @@ import org.jspecify.annotations.Nullable;
  * excepted is clean, has the listed roster, and reaches both.
  */
 public final class Tally {
-  /**
-   * A host is late if it lacks what another reported as long ago as a receipt usually takes, within
-   * these limits. Its backup feeds it about then, and that report must not wait for this parent.
-   */
+  /** No host is late sooner, however quick a receipt usually is. */
   private static final long LEAST_LATE_NANOS = MILLISECONDS.toNanos(25);
-
-  private static final long MOST_LATE_NANOS = MILLISECONDS.toNanos(150);
 
   /**
    * Guards answer with each lease, every 250 ms. A host that takes longer is excepted, so that a
@@ -206,11 +200,15 @@ public final class Tally {
     listWanted = true;
   }
 
-  /** Whether a summary should leave although no host has spoken. */
-  public boolean isOverdue(long usualNanos, long nowNanos) {
-    due.advance(
-        furthest, Longs.constrainToRange(usualNanos, LEAST_LATE_NANOS, MOST_LATE_NANOS), nowNanos);
-    answerDue.advance(position.getAsLong(), ANSWER_LATE_NANOS, nowNanos);
+  /**
+   * Whether a summary should leave although no host has spoken.
+   *
+   * @param lateNanos a host is late if it lacks what another reported so long ago
+   */
+  public boolean isOverdue(long lateNanos, long nowNanos) {
+    due.advance(furthest, Math.max(lateNanos, LEAST_LATE_NANOS), nowNanos);
+    // An answer takes a feed to the host, a lease, and the next feed's report.
+    answerDue.advance(position.getAsLong(), Math.max(ANSWER_LATE_NANOS, 3 * lateNanos), nowNanos);
     return isDue(nowNanos);
   }
 

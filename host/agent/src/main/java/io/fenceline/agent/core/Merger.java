@@ -30,7 +30,7 @@ final class Merger {
   private final GatheredRenewals renewals = new GatheredRenewals();
   private @Nullable Summary summary;
   private long position;
-  private long usualNanos;
+  private long lateNanos;
   private long toldAnswered;
   private long mergeAtNanos = NEVER;
 
@@ -45,8 +45,8 @@ final class Merger {
     position = Math.max(position, through);
   }
 
-  void expect(long usualReceiptNanos) {
-    usualNanos = usualReceiptNanos;
+  void callLateAfter(long nanos) {
+    lateNanos = nanos;
   }
 
   void reported(Link link, Report report, long nowNanos) {
@@ -87,7 +87,7 @@ final class Merger {
 
   /** Merges if that is due. Returns whether it did. */
   boolean step(long nowNanos) {
-    if ((!tally.isEmpty() && tally.isOverdue(usualNanos, nowNanos)) || nowNanos >= mergeAtNanos) {
+    if ((!tally.isEmpty() && tally.isOverdue(lateNanos, nowNanos)) || nowNanos >= mergeAtNanos) {
       mergeAtNanos = NEVER;
       summary = tally.take(nowNanos);
       return true;

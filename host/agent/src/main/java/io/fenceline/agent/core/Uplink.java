@@ -267,7 +267,7 @@ final class Uplink {
       }
     }
     merger.reached(message.getHandedThrough());
-    merger.expect(message.getUsualNanos());
+    merger.callLateAfter(message.getLateNanos());
     handed.fed(message.getHandedThrough());
     message.getLeasesList().forEach(leases -> handed.deliver(leases, children::get, nowNanos));
   }

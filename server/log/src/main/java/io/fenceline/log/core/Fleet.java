@@ -195,7 +195,7 @@ final class Fleet {
     }
     long answeredThrough = agents.feeds().answeredThrough();
     meters.answered(answeredThrough, nowNanos);
-    forwarder.noticeLateHosts(agents.feeds().usualNanos(), nowNanos);
+    forwarder.noticeLateHosts(agents.feeds().lateNanos(), nowNanos);
     if (knownLeader.equals(self)) {
       forwarder.flush(nowNanos);
     } else {

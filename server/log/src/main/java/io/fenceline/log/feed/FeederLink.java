@@ -229,7 +229,7 @@ final class FeederLink {
   private void sendMessage() {
     if (message.getChildrenCount() + message.getHandedCount() + message.getLeasesCount() > 0) {
       if (handover != null) {
-        message.setHandedThrough(handover.position()).setUsualNanos(handover.usualNanos());
+        message.setHandedThrough(handover.position()).setLateNanos(handover.lateNanos());
       }
       leases = null;
       connection.send(ToAgent.newBuilder().setChildren(message).build());

@@ -111,9 +111,9 @@ public final class Feeds {
     return primaries.answeredThrough();
   }
 
-  /** How long a receipt usually takes. */
-  public long usualNanos() {
-    return overdue.usualNanos();
+  /** A host is late if it lacks what another reported so long ago. */
+  public long lateNanos() {
+    return overdue.lateNanos();
   }
 
   /** The fleet has so many hosts. */

@@ -253,11 +253,11 @@ public final class Forwarder {
     }
   }
 
-  /** Call this in each step, with how long a receipt usually takes, before the rest. */
-  public void noticeLateHosts(long usualNanos, long nowNanos) {
+  /** Call this in each step, with how soon a host is late, before the rest. */
+  public void noticeLateHosts(long lateNanos, long nowNanos) {
     steppedNanos = nowNanos;
     for (Tally tally : tallies.values()) {
-      if (tally.isOverdue(usualNanos, nowNanos)) {
+      if (tally.isOverdue(lateNanos, nowNanos)) {
         begin(nowNanos);
         urgent = true;
       }

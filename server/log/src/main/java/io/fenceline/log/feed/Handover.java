@@ -75,8 +75,8 @@ final class Handover {
     return all == null ? 0 : all.position();
   }
 
-  long usualNanos() {
-    return feeds.usualNanos();
+  long lateNanos() {
+    return feeds.lateNanos();
   }
 
   /** One of them has answered a question in this time. */

@@ -14,8 +14,13 @@ final class Overdue {
   private static final long FIRST_GUESS_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_PATIENCE_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A wide fleet's usual receipt can take longer, and must not have the backups feed everyone. */
-  private static final long PATIENCE_PER_HOST_NANOS = 50_000;
+  /**
+   * A wide fleet's receipts take between these times for each host. Without them the backups would
+   * feed everyone, until the usual time had been learnt or for good.
+   */
+  private static final long LEAST_PER_HOST_NANOS = 15_000;
+
+  private static final long MOST_PER_HOST_NANOS = 50_000;
 
   /** A host that falls behind while others are late already waits for this part of the patience. */
   private static final int LOOKS_PER_PATIENCE = 4;
@@ -57,8 +62,20 @@ final class Overdue {
   }
 
   long patienceNanos() {
-    return Math.min(
-        usual.nanos() * 3 / 2, LONGEST_PATIENCE_NANOS + hosts * PATIENCE_PER_HOST_NANOS);
+    return Math.min(expectedNanos() * 3 / 2, longestPatienceNanos());
+  }
+
+  /** A summary must except a host before its backup feeds it, or it would hide that report. */
+  long lateNanos() {
+    return Math.min(expectedNanos(), longestPatienceNanos() * 3 / 4);
+  }
+
+  private long expectedNanos() {
+    return Math.max(usual.nanos(), hosts * LEAST_PER_HOST_NANOS);
+  }
+
+  private long longestPatienceNanos() {
+    return LONGEST_PATIENCE_NANOS + hosts * MOST_PER_HOST_NANOS;
   }
 
   /** Zero or less if {@link #look} would find something. */

@@ -8,6 +8,7 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,7 @@ class WideStormTest {
   @Test
   void theLeaderHearsOfFeedersAndOfTheOneHostThatStalls() {
     time.pass(3 * SECONDS);
+    awaitTheEndOfMoves();
     // The nodes learn how long a receipt takes, and the backups rest from then on.
     storm();
     world.onPeerMessage = sent::add;
@@ -53,6 +55,16 @@ class WideStormTest {
         .as("at most its own feeder's hosts are backed up")
         .isLessThan(3 * HOSTS / FEEDERS);
     world.judge.safety();
+  }
+
+  /** After a cold start feeders move to their nodes, and then hosts to their feeders. */
+  private void awaitTheEndOfMoves() {
+    AtomicBoolean moved = new AtomicBoolean(true);
+    world.onSent = (_, message) -> moved.compareAndSet(false, message.hasRoster());
+    while (moved.getAndSet(false)) {
+      assertThat(time.now()).as("the time of the last move").isLessThan(8 * SECONDS);
+      time.pass(SECONDS);
+    }
   }
 
   private void storm() {

@@ -41,6 +41,10 @@ public final class AgentSessions {
   private final Forwarder forwarder;
   private final HostClockPoller clocks;
   private final Feeds feeds;
+
+  /** Every session but those that are handed over. */
+  private final HeartbeatWheel heartbeats;
+
   private final Map<AgentConnection, Session> sessions = new LinkedHashMap<>();
   private final Set<AgentConnection> hosts = new LinkedHashSet<>();
   private final Map<AgentConnection, FeederLink> feeders = new LinkedHashMap<>();
@@ -60,6 +64,7 @@ public final class AgentSessions {
     this.ledger = ledger;
     this.clocks = clocks;
     this.forwarder = forwarder;
+    this.heartbeats = new HeartbeatWheel(nowNanos);
     this.feeds = new Feeds(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
   }
 
@@ -109,6 +114,9 @@ public final class AgentSessions {
       feeder.closed();
     } else if (session != null) {
       unsubscribe(session);
+    }
+    if (session != null) {
+      heartbeats.remove(session);
     }
   }
 
@@ -192,14 +200,17 @@ public final class AgentSessions {
   public void announce(NodeState state, boolean changed, Placement placement, long nowNanos) {
     feeders.values().forEach(feeder -> feeder.review(nowNanos));
     Map<Heartbeat, byte[]> frames = new HashMap<>();
-    for (Session session : sessions.values()) {
+    for (Session session : heartbeats.look(changed, nowNanos)) {
       if (session.handedTo != null) {
         continue;
       }
       AgentConnection link = session.link;
       boolean quiet = session.subscriber == null && !link.isFeeder();
       long intervalNanos = AgentLinkTimings.heartbeatNanos(quiet && session.toldQuiet);
-      if ((changed || session.isHeartbeatDue(intervalNanos, nowNanos)) && link.writable()) {
+      boolean due = changed || session.isHeartbeatDue(intervalNanos, nowNanos);
+      if (due && !link.writable()) {
+        heartbeats.add(session);
+      } else if (due) {
         session.announcedNanos = nowNanos;
         session.toldQuiet = quiet;
         Placement.Role role = session.roleOf(state.getNode(), placement);
@@ -210,6 +221,9 @@ public final class AgentSessions {
         // The feeder's own heartbeats go on from here.
         if (link instanceof ChildLink child && child.feeder.handover != null) {
           child.feeder.handover.offer(session, child);
+        }
+        if (session.handedTo != null) {
+          heartbeats.remove(session);
         }
       }
     }
@@ -250,6 +264,7 @@ public final class AgentSessions {
     } else {
       Session session = new Session(link, hello, nowNanos);
       sessions.put(link, session);
+      heartbeats.add(session);
       if (link instanceof ChildLink child) {
         child.session = session;
       }
@@ -316,6 +331,7 @@ public final class AgentSessions {
   private void subscribe(Session session, Subscriber subscriber) {
     unsubscribe(session);
     session.subscriber = subscriber;
+    heartbeats.add(session);
     subscriber.roundTripNanos = session.roundTripNanos;
     feeds.subscribe(subscriber);
     if (subscriber.isBackup()) {
@@ -342,6 +358,7 @@ public final class AgentSessions {
       unplaced.remove(session);
       if (session.handedTo != null) {
         session.handedTo.takeBack(session, (ChildLink) session.link);
+        heartbeats.add(session);
       }
       feeds.unsubscribe(subscriber);
     }

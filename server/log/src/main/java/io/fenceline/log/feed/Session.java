@@ -53,8 +53,13 @@ final class Session {
 
   /** Each agent has its own phase, so that a fleet's heartbeats never go out in one burst. */
   boolean isHeartbeatDue(long intervalNanos, long nowNanos) {
-    long intoInterval = Math.floorMod(announcedNanos + table.generation(), intervalNanos);
+    long intoInterval =
+        Math.floorMod(announcedNanos - heartbeatPhaseNanos(intervalNanos), intervalNanos);
     return nowNanos - announcedNanos >= intervalNanos - intoInterval;
+  }
+
+  long heartbeatPhaseNanos(long intervalNanos) {
+    return Math.floorMod(-table.generation(), intervalNanos);
   }
 
   /** A queue comes and goes within a few samples, so the estimate rises only slowly. */

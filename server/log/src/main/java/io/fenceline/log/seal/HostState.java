@@ -18,9 +18,7 @@ import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Silence;
 import io.fenceline.protocol.pb.TableRow;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,14 +59,10 @@ import org.jspecify.annotations.Nullable;
  * incarnation whose roster this node has applied, or what a summary has said beyond that.
  */
 public final class HostState {
-  /** Its lease has every revoke up to the position, and began before this node saw it. */
-  private record Renewal(long position, long seenNanos) {}
-
   private final long fenceWaitNanos;
   private final long firstSeenNanos;
 
-  /** The renewals whose leases may still be running, oldest first. */
-  private final Deque<Renewal> unexpired = new ArrayDeque<>();
+  private final RunningLeases unexpired = new RunningLeases();
 
   private long lastRenewalNanos;
   private long recalledThrough;
@@ -139,9 +133,9 @@ public final class HostState {
   /** A renewal has been applied, after the revoke at this position. */
   public void renewed(long position, long nowNanos) {
     verify(
-        unexpired.isEmpty() || unexpired.getLast().position() <= position,
+        unexpired.isEmpty() || unexpired.lastPosition() <= position,
         "renewals are applied in the log's order");
-    unexpired.addLast(new Renewal(position, nowNanos));
+    unexpired.add(position, nowNanos);
     lastRenewalNanos = nowNanos;
     recalledThrough = Math.min(recalledThrough, position);
     dropExpired(nowNanos);
@@ -158,7 +152,7 @@ public final class HostState {
   /** Every lease that lacks a revoke up to here has run out. */
   public long expiredThrough(long nowNanos) {
     dropExpired(nowNanos);
-    return unexpired.isEmpty() ? Long.MAX_VALUE : unexpired.getFirst().position();
+    return unexpired.isEmpty() ? Long.MAX_VALUE : unexpired.firstPosition();
   }
 
   /** Up to here, its members are known to be stopped without a report or a wait, but for doubts. */
@@ -443,9 +437,7 @@ public final class HostState {
   }
 
   private void dropExpired(long nowNanos) {
-    while (!unexpired.isEmpty() && nowNanos - unexpired.getFirst().seenNanos() >= fenceWaitNanos) {
-      unexpired.removeFirst();
-    }
+    unexpired.dropOlderThan(fenceWaitNanos, nowNanos);
   }
 
   /** An agent speaks only for its own members, and only for those that it knew of. */

@@ -2,6 +2,7 @@
 import { createHash } from 'node:crypto';
 import { gunzipSync } from 'node:zlib';
 import { base64, check, micros, moment, only, optionalTime, parseStrictly, plain, same, sha256, text, time, u64 } from './encodings.mjs';
+import { verifyErasure } from './erasure.mjs';
 import { weakGuards } from './guards.mjs';
 import { hasLiftedWork, afterRecovery, declarationsHash, memberBytes, registryLeaf, revokeLeaf, revokes, sealLeaf, statementFields } from './leaves.mjs';
 import { checkConsistency, checkGrowthAlone, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
@@ -160,9 +161,10 @@ function openWitnessedLater(header, trust) {
 
 /**
  * @param {Buffer} file @param {import('./trust.mjs').Trust} trust @param {any} [kept] a checkpoint that its log must extend
+ * @param {Buffer} [erasure] the report of erasure beside it
  * @returns {string} what was proven
  */
-export function verifyBundle(file, trust, kept) {
+export function verifyBundle(file, trust, kept, erasure) {
   const parts = read(file);
   const [header] = parts.bundle;
   only(header, 'format manifest manifest_leaf checkpoint endorsement', 'tally consistency later');
@@ -222,5 +224,6 @@ export function verifyBundle(file, trust, kept) {
     (restored && !manifest.gaps ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
     afterRecovery(parts.request.at(-1).recovery) +
     weakGuards(parts.registry.flatMap((step) => step.joined)) + `; it has only the revokes${selected(manifest.selection)}${counted}` +
-    (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}`;
+    (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}` +
+    (erasure ? `; ${verifyErasure(erasure, trust, manifest.selection)}` : '');
 }

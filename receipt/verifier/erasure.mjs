@@ -24,8 +24,11 @@ function stateOf({ statement, retired, due }, report) {
   return due && micros(report.at) > micros(due) ? 'overdue' : 'pending';
 }
 
-/** @param {Buffer} bytes @param {import('./trust.mjs').Trust} trust @returns {string} what was proven */
-export function verifyErasure(bytes, trust) {
+/**
+ * @param {Buffer} bytes @param {import('./trust.mjs').Trust} trust @param {{case?: string}} [bundle] the selection of the bundle that it is beside
+ * @returns {string} what was proven
+ */
+export function verifyErasure(bytes, trust, bundle) {
   const report = parseStrictly(bytes);
   check(report.format === 1, `this is erasure report format ${report.format}, and only format 1 is known`);
   check(report.proof, "it has no proof: save one with 'fenceline erasure show --out'");
@@ -35,6 +38,7 @@ export function verifyErasure(bytes, trust) {
   const log = openLog(report.proof, trust);
   const head = [text(report.cluster), text(report.case ?? ''), u64(report.through), time(report.at), u32(report.stores.length)];
   checkLeaf(log, report.proof.leaf, [1, 'E', [...head, ...report.stores.flatMap(storeFields)]], 'the report');
+  check(!bundle || bundle.case === report.case, 'the report of erasure beside it is of another case');
   const others = [];
   for (const store of report.stores) {
     check(store.state === stateOf(store, report), 'the state of a store was changed');

@@ -27,8 +27,7 @@ function readArguments() {
 function verify(file, { trust, kept }) {
   const bytes = isList(file) ? undefined : readFileSync(file);
   if (bytes?.[0] === 0x1f && bytes[1] === 0x8b) {
-    const proven = verifyBundle(bytes, trust, kept);
-    return existsSync(erasureOf(file)) ? `${proven}; ${verifyErasure(readFileSync(erasureOf(file)), trust)}` : proven;
+    return verifyBundle(bytes, trust, kept, existsSync(erasureOf(file)) ? readFileSync(erasureOf(file)) : undefined);
   }
   check(!kept, '--checkpoint is for bundles');
   if (!bytes) return verifyList(file, trust);
@@ -45,7 +44,7 @@ function main() {
     return 2;
   }
   let status = 0;
-  const beside = new Set(given.files.flatMap((file) => [rollCallOf(file), proofOf(file), erasureOf(file)]));
+  const beside = new Set(given.files.flatMap((file) => [rollCallOf(file), proofOf(file)]));
   for (const file of given.files.filter((name) => !beside.has(name))) {
     try {
       console.log(`VERIFIED ${file}: ${verify(file, given)}`);

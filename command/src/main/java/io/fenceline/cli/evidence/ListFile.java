@@ -42,7 +42,8 @@ final class ListFile {
 
   private static final Pattern GUARDED =
       Pattern.compile(
-          "[=+@'\\s\uff1d\uff0b\uff0d\uff20-].*|(?![1-9][0-9]{0,10}$)[0-9.($][0-9.,:/%() eE+-]*",
+          "[=+@'\\s\uff1d\uff0b\uff0d\uff20-].*|(?![1-9][0-9]{0,10}$)[0-9.($][0-9.,:/%() eE+-]*"
+              + "|(?i:true|false|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[ /-]?[0-9]{1,4})",
           Pattern.DOTALL);
 
   private ListFile() {}

@@ -8,6 +8,7 @@ import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.ErasureReport;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
@@ -18,10 +19,10 @@ import io.fenceline.receipt.WeakGuards;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,10 +57,17 @@ public final class VerifyCommand extends BaseCommand {
   @Override
   protected Exit run() throws IOException {
     Verifier verifier = key.verifier(directory);
-    Set<Path> proofs =
-        files.stream()
-            .flatMap(file -> Stream.of(ListFile.proofOf(file), ErasureFile.beside(file)))
-            .collect(Collectors.toSet());
+    Set<Path> proofs = new HashSet<>();
+    for (Path file : files) {
+      if (Files.isRegularFile(file)) {
+        byte[] start = EvidenceFiles.start(file);
+        if (EvidenceFiles.isBundle(start)) {
+          proofs.add(ErasureFile.beside(file));
+        } else if (ListFile.isList(start)) {
+          proofs.add(ListFile.proofOf(file));
+        }
+      }
+    }
     files = RollCallFiles.without(files).stream().filter(file -> !proofs.contains(file)).toList();
     Exit exit = Exit.DONE;
     for (Path file : files) {
@@ -71,25 +79,27 @@ public final class VerifyCommand extends BaseCommand {
 
   private boolean check(Verifier verifier, Path file, byte[] bytes) throws IOException {
     if (EvidenceFiles.isBundle(bytes)) {
-      boolean verified = checkBundle(verifier, file, bytes);
-      Path erasure = ErasureFile.beside(file);
-      return (!Files.exists(erasure)
-              || checkErasure(verifier, erasure, EvidenceFiles.start(erasure)))
-          && verified;
+      return checkBundle(verifier, file, bytes);
     }
     if (ListFile.isList(bytes)) {
       return checkList(verifier, file);
     }
     if (ErasureReport.isReport(bytes)) {
       requireNoOptionOfBundles(file);
-      return checkErasure(verifier, file, bytes);
+      return checkErasure(verifier, file, bytes, null);
     }
     return checkReceipt(verifier, file, bytes);
   }
 
-  private boolean checkErasure(Verifier verifier, Path file, byte[] bytes) {
+  private boolean checkErasure(
+      Verifier verifier, Path file, byte[] bytes, @Nullable Manifest bundle) {
     try {
       ErasureFile verdict = ErasureFile.verify(verifier, file, bytes);
+      if (bundle != null
+          && !Objects.equals(
+              bundle.selection().caseReference(), verdict.erasure().caseReference())) {
+        throw new VerificationException("it is of another case than the bundle beside it", null);
+      }
       print(verdict, verdict::text);
       return true;
     } catch (VerificationException e) {
@@ -101,7 +111,11 @@ public final class VerifyCommand extends BaseCommand {
     try {
       BundleCheck.Report report = bundles.check(verifier, file, bytes, this::note);
       print(report.verdict(), report::text);
-      return report.verdict().verified();
+      Path erasure = ErasureFile.beside(file);
+      return (!Files.exists(erasure)
+              || checkErasure(
+                  verifier, erasure, EvidenceFiles.start(erasure), report.verdict().manifest()))
+          && report.verdict().verified();
     } catch (VerificationException e) {
       return refuse(file, e);
     }

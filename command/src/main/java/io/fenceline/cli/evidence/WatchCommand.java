@@ -56,8 +56,9 @@ public final class WatchCommand extends ClientCommand {
     while (true) {
       Change.Page page = next(cursor);
       page.events().forEach(event -> print(event, () -> line(event)));
-      if (page.completeThrough() > completeThrough) {
-        long id = page.completeThrough();
+      // A script that acts on this line must have had every event up to it.
+      long id = Math.min(page.completeThrough(), Long.parseLong(page.cursor().split("-", 3)[1]));
+      if (id > completeThrough) {
         print(Map.of("kind", "complete", "through", id), () -> "complete through " + id);
         completeThrough = id;
       }

@@ -33,6 +33,8 @@ class ListFileTest {
         "\uff1d1",
         "'a",
         "007",
+        "SEPT2",
+        "TRUE",
         "1E5",
         "2020-01-01",
         "1/2",

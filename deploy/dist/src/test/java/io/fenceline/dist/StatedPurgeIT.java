@@ -60,6 +60,10 @@ class StatedPurgeIT extends OnLocalCluster {
     Files.writeString(shell.file("b-1.bundle.erasure.json"), proof.replace("vendor", "auditor"));
     assertThat(shell.fenceline("verify b-1.bundle").expect(1).out()).contains("NOT VERIFIED");
     assertThat(second("b-1.bundle").expect(1).out()).contains("not in the signed log");
+    Files.delete(shell.file("b-1.bundle.erasure.json"));
+    shell.ok("erasure show --out b-1.bundle.erasure.json");
+    assertThat(shell.fenceline("verify b-1.bundle").expect(1).out()).contains("another case");
+    assertThat(second("b-1.bundle").expect(1).out()).contains("another case");
     shell.ok("erasure reset copies --dir vendor");
     shell.fenceline("erasure show --case B-1 --out later.json").expect(4);
     assertThat(shell.ok("verify later.json").out()).contains("1 of 2 stores");

@@ -131,6 +131,7 @@ class ConfinedTokenTest extends OnThreeNodes {
             " {'app':'ward','include':'holds'}",
             " {}",
             " {'patient':'ann'}",
+            " {'patient':'ann','app':'ward','case':'c'}",
             " {'case':'secret-case'}",
             " {'app':'secret-app'}"));
     all.put(

@@ -56,6 +56,12 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
   private Future<Found> find(ApiCall call, Query query) {
     call.token().apps().require(query.target().app());
     if (!query.target().patient().isEmpty()) {
+      // A match would confirm a guess at the case of a whole patient's revoke, which is withheld.
+      if (query.caseReference() != null && call.token().apps().isConfined()) {
+        throw call.token()
+            .apps()
+            .refuse("so it can search by a patient or by a case, but not both");
+      }
       return about(call, query.target().patient(), patient -> patient.search(query));
     }
     return receipts

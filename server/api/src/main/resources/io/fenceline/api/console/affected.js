@@ -13,6 +13,7 @@ const RETRY_MILLIS = 500;
 const HEADER = "\ufeffreceipt,patient,app,scope,status\r\n";
 
 /** What a spreadsheet would run as a formula, or change as a number or a date. "fenceline affected" marks the same. */
+const WORD = /^(?:true|false|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[ /-]?\d{1,4})$/i;
 const GUARDED = /^(?:[=+@' \t-\r\uff1d\uff0b\uff0d\uff20-].*|(?![1-9]\d{0,10}$)[\d.($][\d.,:/%() eE+-]*)$/su;
 
 /** Counts starts and stops, so that a list that was given up says and saves nothing. */
@@ -100,7 +101,7 @@ function add(sum, grant) {
 
 /** @param {AffectedGrant} grant @param {string} status @returns {string} */
 function line({ receipt, patient, app, scope, perhaps }, status) {
-  const names = [patient, app, scope].map((name) => (GUARDED.test(name) ? `'${name}` : name));
+  const names = [patient, app, scope].map((name) => (GUARDED.test(name) || WORD.test(name) ? `'${name}` : name));
   const cells = [String(receipt ?? ""), ...names, perhaps ? "perhaps" : status];
   return `${cells.map((cell) => `"${cell.replaceAll('"', '""')}"`).join(",")}\r\n`;
 }

@@ -70,3 +70,6 @@ guess is the two to three cores that the wait for a reader still takes, on a mac
   empty job in a cold process. The profile is flat, since each job runs with cold caches.
 - **Priority for the drill's log nodes.** That would change the test.
 - **A rehearsal of TCP, JDBC and the other hooks.** It would need a listener or a server, which `open` should not make.
+
+## Since then
+The leader's loop now [takes priority](bugs/cold-log-falls-behind.md) where it may, which is the case in a drill that root runs. `box-storm` has not been run with that, nor without the wait for a reader. Both need a quiet machine of 32 cores.

@@ -59,6 +59,23 @@ grants and lookups under 2 s. A call that is over a second old must have the maj
 
 Three tests in `CoreThreadTest` cover the three changes.
 
+## Beside the code from before the regression
+Both builds ran at the same moment on the same 32 cores, at a load of 158 to 177, four times.
+
+| | dated grants answered, of 60 | attempts to revoke that failed |
+| --- | --- | --- |
+| 33add5af | 2, 0, 0, 0 | 5,942; 2,866; 5,091; 5,585 |
+| 714b8a44 | 9, 18, 10, 19 | 735; 138; 543; 1,595 |
+
+So the old code collapses too, when it is starved enough.
+
+## The whole check
+It passed ten runs in a row, on ten cores that builds and other tests shared, at loads of 72 to 186. They answered 8, 11, 7, 19, 3, 60, 34, 53, 23 and 59 dated grants. In the first five, my own builds were on those cores, and
+revokes still took 0.5 to 1.6 s in the tenth second.
+
+**It still needs cores.** Two runs on other branches failed at a load of about 150, with no unsafe outcome and too little for the judge to observe. I read one's logs. Calls waited under 1.5 s for the leader, and it went on accepting, yet 4,282 attempts
+timed out. So the time went before the log, in the API's loops or in the recorder, and I do not know which. The API still shakes hands with callers who have hung up, and reads their requests. That is the next thing to try.
+
 ## Not built
 - **A warm-up before the node listens** would add seconds to every start, on the same starved cores.
 - **Training the cache on HTTP/1.1.** Loading classes was 9% of the API's first two seconds.

@@ -18,7 +18,6 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -48,6 +47,20 @@ class SharedEntriesTest extends OnOneNode {
         .extracting(GrantState::getTicket)
         .hasSize(20)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void grantsTakeAsManyEntriesAsOnePatientHas() {
+    int before = node.entries.size();
+
+    askTogether(
+        IntStream.range(0, 30)
+            .mapToObj(i -> granting(target("p" + i / 3, "diary", "s" + i % 3), 0))
+            .toList());
+
+    assertThat(node.entries.subList(before, node.entries.size()))
+        .extracting(entry -> parsed(entry).getRequest().getGrantsCount())
+        .containsExactly(10, 10, 10);
   }
 
   @Test
@@ -111,9 +124,7 @@ class SharedEntriesTest extends OnOneNode {
   void everyAnswerIsTheOneThatItsRequestWouldGetAloneAndAFollowerEndsAlike(int seed)
       throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
-    Files.createDirectory(directory.resolve("alone"));
-    // The name seeds the cluster's secret, and so its tickets.
-    try (OneNode alone = OneNode.leading(directory.resolve("alone/live"));
+    try (OneNode alone = OneNode.leading(directory.resolve("alone"));
         OneNode follower = new OneNode(directory.resolve("follower"))) {
       for (int beat = 0; beat < 40; beat++) {
         List<Request> requests = Stream.generate(() -> draw(random)).limit(12).toList();
@@ -141,10 +152,13 @@ class SharedEntriesTest extends OnOneNode {
     return random.nextInt(4) == 0 ? revoking("", target) : grant.build();
   }
 
-  /** Requests that share an entry also share its index, and revokes do their event. */
+  /** Indexes and the numbers in tickets follow the order among different patients. */
   private static List<Object> gist(Answer answer) {
     return List.of(
-        answer.getGrantsList(),
+        answer.getGrantsList().stream()
+            .map(state ->
+                state.toBuilder().setTicket(state.getTicket().isEmpty() ? "" : "some").build())
+            .toList(),
         answer.getFirstPosition(),
         answer.getTally(),
         answer.getRejection());

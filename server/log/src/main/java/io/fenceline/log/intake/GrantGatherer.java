@@ -1,31 +1,36 @@
 package io.fenceline.log.intake;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the single grants of one beat one log entry, and passes all else to a {@link
+ * Has the single grants of one beat share log entries, and passes all else to a {@link
  * RevokeGatherer}. An entry costs every node about as much as the grant in it, and a grant between
  * two revokes would also keep those from sharing theirs.
  *
- * <p>Invariant: requests reach the log in the order in which they came, except that a revoke may
- * pass the grants of other patients. No two grants of an entry are of one patient.
+ * <p>Invariant: requests reach the log in the order in which they came, except that a grant may be
+ * passed by other patients' grants and revokes. No two grants of an entry are of one patient.
  */
 public final class GrantGatherer {
   private record Member(Request request, Consumer<@Nullable Answer> then) {}
 
   private final BiConsumer<OrderedRequest.Builder, Consumer<@Nullable Answer>> order;
   private final RevokeGatherer revokes;
-  private final Map<String, Member> byPatient = new LinkedHashMap<>();
+  private final Multiset<String> patients = HashMultiset.create();
+
+  /** Each patient's first grant, then each one's second, and so on. */
+  private final List<List<Member>> entries = new ArrayList<>();
+
   private int gatheredWeight;
 
   /** Takes what puts requests into the log, and gives their answer, or null if it was abandoned. */
@@ -37,17 +42,21 @@ public final class GrantGatherer {
   /** Has a request ordered, at the latest by the next {@link #flush}. */
   public void add(Request request, int weight, Consumer<@Nullable Answer> then) {
     if (request.getGrant().getItemsCount() != 1) {
-      if (!byPatient.isEmpty() && !mayPass(request)) {
+      if (!patients.isEmpty() && !mayPass(request)) {
         flush();
       }
       revokes.add(request, weight, then);
       return;
     }
     String patient = request.getGrant().getItems(0).getTarget().getPatient();
-    if (byPatient.containsKey(patient) || gatheredWeight + weight > RevokeGatherer.MAX_WEIGHT) {
+    if (gatheredWeight + weight > RevokeGatherer.MAX_WEIGHT) {
       flush();
     }
-    byPatient.put(patient, new Member(request, then));
+    int earlier = patients.add(patient, 1);
+    if (earlier == entries.size()) {
+      entries.add(new ArrayList<>());
+    }
+    entries.get(earlier).add(new Member(request, then));
     gatheredWeight += weight - RequestWeigher.ENTRY_WEIGHT;
   }
 
@@ -55,17 +64,21 @@ public final class GrantGatherer {
     return Requests.revokes(request)
         && Requests.targets(request).stream()
             .map(Target::getPatient)
-            .noneMatch(patient -> patient.isEmpty() || byPatient.containsKey(patient));
+            .noneMatch(patient -> patient.isEmpty() || patients.contains(patient));
   }
 
   public void flush() {
     revokes.flush();
-    if (byPatient.isEmpty()) {
-      return;
+    if (!entries.isEmpty()) {
+      List<List<Member>> due = List.copyOf(entries);
+      entries.clear();
+      patients.clear();
+      gatheredWeight = 0;
+      due.forEach(this::orderTogether);
     }
-    List<Member> members = List.copyOf(byPatient.values());
-    byPatient.clear();
-    gatheredWeight = 0;
+  }
+
+  private void orderTogether(List<Member> members) {
     if (members.size() == 1) {
       orderAlone(members.getFirst().request, members.getFirst().then);
       return;

@@ -127,6 +127,8 @@ Pausing on the loop itself, and going on later, would be exact. But `leading`, s
   history's position, and a stale stamp makes a caller repeat a grant.
 
 ## What to try next
+The first two were done: see [a shorter beat](#a-shorter-beat) and [a round by stages](a-round-by-stages.md).
+
 1. Shorten the beat's limit, now that the feed's rounds pace the hosts. Commits then overlap the gathering again, for more CPU.
 2. Divide a lone acceptance's 3 ms with the trace's phases and a timer on the sync, before removing any further hand-off.
 3. Run 10,000 hosts again. A node still reads each host's report from its feeder on the core.

@@ -1,0 +1,78 @@
+# A round, stage by stage
+
+## The problem
+With 200 agents a round took about 6 ms where the prototype's takes 1.5, and a lone revoke took 5 ms against a target of 3.5. [Removing hand-offs](one-loop.md) had bought little,
+and nothing said where the rest went.
+
+## Method
+[A patch](a-round-by-stages.patch) has every process note the time of 28 stages in a ring in shared memory, and runs the suite's cases under several JVM settings. Processes of one machine share a clock, so the
+notes merge into one line of time. Each figure is the median offset over the last 4 s of one run, on a quiet machine of 32 cores with nothing stolen. With the notes on, the cases took what they had taken without.
+
+## A lone revoke: 5.2 ms with 16 hosts
+| stage | ms | what it is made of |
+| --- | --- | --- |
+| From the caller to the leader's stamp | 0.48 | The client's loop 0.10, the link 0.15, the API 0.05, the hop to the core 0.11, admission 0.07 |
+| The commit | 1.23 | Proposing 0.10, sends until the second follower has it 0.28, its hop to the disk's thread 0.10, **the sync 0.49**, the restart mark 0.06, the answer 0.13, the hop to apply 0.07 |
+| Applying it | 0.23 | |
+| The gathering | 1.46 | Waking the API and the history 0.12, **16 sends 0.49**, the last agent's wake-up 0.41, its report 0.32, the seal 0.12 |
+| The seal's commit | 1.27 | As the first, with a sync of 0.49 |
+| From there to the caller | 0.56 | Applying and building the receipt 0.27, the link and the client 0.29 |
+
+**No stage has over a tenth of it.** The two syncs, 16 sends at 31 µs and thirteen wake-ups at about 0.1 ms come to 2.8 ms, before any work is done. So 3.5 ms would leave 0.7 ms for all the code of four
+processes, where it now takes 2.4. The machine on which the prototype took 1.3 ms ran the product in 3.2, so it was much faster than this one.
+
+## A round: 6.6 ms with 200 agents
+| stage | ends at, ms | |
+| --- | --- | --- |
+| The commit | 1.60 | The sync takes 0.6 with five nodes on one disk. |
+| The first follower begins to feed | 2.46 | The notice takes 0.15, the hop 0.10, decoding and reading rows 0.22, applying the seal and the revokes 0.28. |
+| The last follower has applied it | 3.37 | It was last in each of those steps. |
+| The last of its 50 sends | 4.50 | A send takes about 25 µs, which on loopback includes delivery and waking the agent. |
+| The last agent has its feed | 5.89 | The benchmark's agents share four threads, and each took 53 µs: **2.7 ms in a row.** |
+| Its report is read; the summary is at the leader | 6.16; 6.43 | |
+| The seal and the next requests are proposed | 6.61 | |
+
+A receipt takes half a round to wait for the beat, one round, the next round's first 2.2 ms, and the client's 0.6. That makes 12.7 of the 14.0 that were measured.
+**The gathering is 4.1 ms of the round, and is the price of 400 packets and 200 agents' turns.** With the agents on 16 threads it was 3.8, since the sends are then the limit.
+Half of etcd's time needs a round of 2.5 ms, which is what the commit and the notice take here with no host at all.
+
+## What was tried
+One run each, p50 / p99 in ms.
+
+| setting of the log's JVM | lone | 200 agents | a round | the log's cores |
+| --- | --- | --- | --- | --- |
+| As it was | 5.2 / 8.9 | 14.0 / 23.5 | 6.6 | 4.1 |
+| The same, after 80 s of load and not 20 | | 11.8 / 19.7 | 5.7 | 3.6 |
+| Six compilers, a tenth of the thresholds, and the usual inlining | 4.8 / 7.7 | 11.6 / 22.0 | 5.5 | 3.9 |
+| G1 with a young generation of 64 MB, touched ahead, on huge pages | 5.4 / 8.6 | its load was late | | |
+| ZGC with 400 MB touched ahead, and compiled code on huge pages | 5.6 / 11.0 | 15.2 / 28.3 | | 4.3 |
+
+**A sixth of the fleet's figure is code that has not been compiled yet.** What runs once in a round is called 3,000 times in the benchmark's warm-up, and the optimising compiler waits for 5,000.
+I had expected page faults and the reach of the TLB to matter most. The faults fell from 3,300 a second to 900, and nothing got quicker.
+
+On a crowded machine huge pages do pay. Followers of one cluster do the same work at the same moments, so they can be compared where runs cannot. One with `-XX:+UseTransparentHugePages`, which under ZGC covers only
+its 35 MB of compiled code, used 14, 14 and 18% less CPU than its neighbour in three samples of one run, and 3% less in an earlier one. G1 on huge pages did about as well. The usual inlining showed no gain in five minutes.
+
+## The peak
+A profile of three nodes at 3,000 revokes, 900 grants and 900 ends a second was as flat. Reading rows took 12% of a follower, applying 11%, the history 8%, RocksDB's background work 8% and the log's disk 12%.
+One thing was plainly wasteful. **Each single grant had an entry of its own, and also cut the revokes around it into separate entries,** since requests kept their order.
+
+Now a beat's grants share entries, and revokes pass the grants of other patients. Each grant is applied by the code that applies a lone one, with its own key and answer. A request cannot see the rows that its own entry has written,
+so a patient's second grant goes into a second entry. My first version flushed everything instead, and a profile showed that it shared little, since a patient's grants come together.
+A grant's key is also read once, ahead of its turn, where it was read again on the core.
+
+I chose that over merging the grants into one batch. A batch fails whole, so one patient at a limit would have refused the others.
+
+## Not built, and what each could give
+| idea | by the trace |
+| --- | --- |
+| Call streams on the core's loop | Two hops, 0.2 ms of 5.2. A stuck core would take the health check with it. |
+| Building a request once; bursts as flat arrays | Reading and admitting a request take 0.12 ms. At the peak the API's part is 6% of a leader. |
+| Encoding an entry once for all followers | Under 1% of a leader with two followers. An append's cost is its send. |
+| Syncing on the thread that read the append | 0.1 ms in each commit, and a stalled disk would stop the link. |
+| Sending the commit's notice from the link's thread | About 0.4 ms of 13. It must prove that the node still led when it read the commit's index. |
+| Waking the history after the feeds | 0.05 ms. |
+| Releasing requests so that their commit ends as the gathering does | 1.3 ms of 13, for 60% more rounds. At the same number of rounds it gains nothing. |
+| Slicing a heavy request | It is on none of these paths. It still holds the core for up to 150 ms. |
+
+Together they would take about a tenth off either case. What could take more is a cheaper agent, and feeding before the commit, which would hide 2 ms of each round.

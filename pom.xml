@@ -16,6 +16,7 @@
     <module>common/base</module>
     <module>common/protocol</module>
     <module>common/http-types</module>
+    <module>common/oidc</module>
     <module>common/harness</module>
     <module>receipt</module>
     <module>server/raft</module>

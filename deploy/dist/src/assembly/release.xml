@@ -34,6 +34,8 @@
         <exclude>**/target/**</exclude>
         <exclude>**/__pycache__/**</exclude>
         <exclude>deploy/kubernetes/check</exclude>
+        <exclude>deploy/kubernetes/control-plane.sh</exclude>
+        <exclude>deploy/kubernetes/enrolment/**</exclude>
         <exclude>deploy/dist/**</exclude>
       </excludes>
     </fileSet>

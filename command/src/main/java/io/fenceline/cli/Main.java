@@ -34,8 +34,10 @@ import io.fenceline.cli.local.DelaysCommand;
 import io.fenceline.cli.local.DownCommand;
 import io.fenceline.cli.local.UpCommand;
 import io.fenceline.cli.security.CredentialCommands;
+import io.fenceline.cli.security.IssuerCommands;
 import io.fenceline.cli.security.KeyCommands;
 import io.fenceline.cli.security.KeyRingCommands;
+import io.fenceline.cli.security.LoginCommand;
 import io.fenceline.cli.security.TokenCommands;
 import io.fenceline.cli.service.AgentCommand;
 import io.fenceline.cli.service.FeederCommand;
@@ -98,6 +100,8 @@ public final class Main {
           PurgeCommand.class,
           CredentialCommands.class,
           TokenCommands.class,
+          IssuerCommands.class,
+          LoginCommand.class,
           KeyCommands.class,
           KeyRingCommands.class,
           NodeCommands.class,

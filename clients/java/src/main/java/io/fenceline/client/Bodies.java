@@ -139,6 +139,9 @@ final class Bodies {
   }
 
   private static void search(JsonGenerator out, Search search) throws IOException {
+    if (search.requester() != null) {
+      out.writeStringField("requester", search.requester());
+    }
     target(out, search.target());
     text(out, "from", search.from() == null ? "" : search.from().toString());
     text(out, "until", search.until() == null ? "" : search.until().toString());

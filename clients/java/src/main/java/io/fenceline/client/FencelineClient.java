@@ -764,6 +764,11 @@ public final class FencelineClient implements AutoCloseable {
     return Exchange.get("/v1/receipts/" + id + "?format=full");
   }
 
+  /** The issuers that the cluster trusts, and signing in through them. */
+  public Issuers issuers() {
+    return new Issuers(this);
+  }
+
   static String segment(String text) {
     return URLEncoder.encode(text, UTF_8);
   }
@@ -772,7 +777,7 @@ public final class FencelineClient implements AutoCloseable {
     return new Query<>(exchange, json -> ApiProtocol.decode(json, type));
   }
 
-  private CompletableFuture<Void> act(Exchange exchange, Route route) {
+  CompletableFuture<Void> act(Exchange exchange, Route route) {
     return send(transport.quick, new Query<>(exchange, Function.identity()), route)
         .thenAccept(unused -> {});
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit the most receipts on a page, up to 1,000
  * @param caseReference only the revokes of this case
  * @param withHolds whether it finds holds and lifts as well as revokes
+ * @param requester only what was asked for under this name
  */
 public record Search(
     Target target,
@@ -25,7 +26,8 @@ public record Search(
     long after,
     int limit,
     @Nullable String caseReference,
-    boolean withHolds) {
+    boolean withHolds,
+    @Nullable String requester) {
   public static final Search ALL = of(new Target("", "", ""));
 
   /**
@@ -55,6 +57,18 @@ public record Search(
     }
   }
 
+  /** By any requester. */
+  public Search(
+      Target target,
+      @Nullable Instant from,
+      @Nullable Instant until,
+      long after,
+      int limit,
+      @Nullable String caseReference,
+      boolean withHolds) {
+    this(target, from, until, after, limit, caseReference, withHolds, null);
+  }
+
   /** For revokes only. */
   public Search(
       Target target,
@@ -77,18 +91,22 @@ public record Search(
   }
 
   public Search withAfter(long after) {
-    return new Search(target, from, until, after, limit, caseReference, withHolds);
+    return new Search(target, from, until, after, limit, caseReference, withHolds, requester);
   }
 
   public Search withCase(@Nullable String caseReference) {
-    return new Search(target, from, until, after, limit, caseReference, withHolds);
+    return new Search(target, from, until, after, limit, caseReference, withHolds, requester);
   }
 
   public Search withLimit(int limit) {
-    return new Search(target, from, until, after, limit, caseReference, withHolds);
+    return new Search(target, from, until, after, limit, caseReference, withHolds, requester);
+  }
+
+  public Search withRequester(@Nullable String requester) {
+    return new Search(target, from, until, after, limit, caseReference, withHolds, requester);
   }
 
   public Search includingHolds() {
-    return new Search(target, from, until, after, limit, caseReference, true);
+    return new Search(target, from, until, after, limit, caseReference, true, requester);
   }
 }

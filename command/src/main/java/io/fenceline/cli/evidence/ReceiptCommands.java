@@ -199,13 +199,21 @@ public final class ReceiptCommands {
     @Option(names = "--holds", order = 14, description = "List holds and lifts too.")
     boolean withHolds;
 
+    @Option(
+        names = "--requester",
+        paramLabel = "NAME",
+        order = 15,
+        description = "Only those of this token's name, or of this ISSUER:PERSON.")
+    @Nullable String requester;
+
     @Override
     protected Exit run() throws IOException {
       if (from != null && until != null && !from.isBefore(until)) {
         throw new IllegalArgumentException("--from must be before --until");
       }
       Target named = target.target();
-      Search search = new Search(named, from, until, after, limit, caseReference, withHolds);
+      Search search =
+          new Search(named, from, until, after, limit, caseReference, withHolds, requester);
       List<Receipt> found = new ArrayList<>();
       List<Long> doubted = new ArrayList<>();
       List<Hold.Closed> closed = new ArrayList<>();

@@ -2,8 +2,10 @@ package io.fenceline.cli.security;
 
 import static io.fenceline.client.FencelineClient.await;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.Pace;
+import io.fenceline.api.Tokens;
 import io.fenceline.base.Addresses;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.ClientCommand;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -96,8 +99,14 @@ final class EnrolCommands {
 
   @Command(name = "join", description = "On a new host, makes its credential and agent.json.")
   static final class Join extends BaseCommand {
-    @Parameters(paramLabel = "FILE", description = "From 'fenceline credential invite'.")
+    @Parameters(
+        paramLabel = "FILE",
+        description =
+            "From 'fenceline credential invite'. With --nodes, a token of a trusted issuer's.")
     Path file = Path.of("");
+
+    @ArgGroup(exclusive = false)
+    @Nullable PublicAddress address;
 
     @Option(
         names = "--out",
@@ -127,21 +136,29 @@ final class EnrolCommands {
 
     @Override
     protected Exit run() throws IOException {
-      JoinFile join = read();
+      JoinFile join =
+          address == null
+              ? read()
+              : new JoinFile(
+                  FORMAT,
+                  address.nodes,
+                  Files.readString(address.authority),
+                  Files.readString(file).strip());
       feeders.forEach(Addresses::parse);
       Identity.checkSite(site);
       Path pending = out.resolve("joining.key");
       if (Files.exists(out.resolve(Credential.CERTIFICATE_FILE)) && Files.notExists(pending)) {
-        throw new FileAlreadyExistsException(out.toString(), null, "it holds a credential already");
+        return joinedAlready(join);
       }
       // Written first, so that a directory that cannot be written does not use up the token.
       Path authority =
           Files.writeString(
               Files.createDirectories(out).resolve(Credential.AUTHORITY_FILE), join.authority());
       KeyPair keys = keysKeptIn(pending);
+      String token = address == null ? join.token() : signIn(address, join.token(), keys);
       Enrolment enrolment;
       try (FencelineClient client =
-          FencelineClient.open(new Profile(join.nodes(), authority, join.token()))) {
+          FencelineClient.open(new Profile(join.nodes(), authority, token))) {
         enrolment = await(client.enrol(keys.getPublic()));
       }
       X509Certificate root =
@@ -159,6 +176,37 @@ final class EnrolCommands {
               "Enrolled %s with the credential %s. Now: fenceline agent --config %s"
                   .formatted(credential.name(), credential.id(), config));
       return Exit.DONE;
+    }
+
+    /** A machine may run this at each start. Only what this token could have made counts. */
+    private Exit joinedAlready(JoinFile join) throws IOException {
+      Credential held = Credential.load(out);
+      X509Certificate root =
+          HostCertificates.readChain(ByteString.copyFromUtf8(join.authority())).getFirst();
+      String invited = address == null ? Tokens.nameIn(join.token()) : "*";
+      boolean isSameHost =
+          invited.endsWith("*")
+              ? held.name().startsWith(invited.replace("*", ""))
+              : held.id().endsWith(Tokens.idIn(join.token()));
+      if (!held.authority().equals(root) || !isSameHost) {
+        throw new FileAlreadyExistsException(out.toString(), null, "it holds a credential already");
+      }
+      Path config = out.resolve("agent.json");
+      print(
+          Map.of("id", held.id(), "name", held.name(), "config", config.toString()),
+          () ->
+              "%s has enrolled already, with the credential %s.".formatted(held.name(), held.id()));
+      return Exit.DONE;
+    }
+
+    /** The attempt follows from the host's secret key, so that only it can repeat the sign-in. */
+    private static String signIn(PublicAddress address, String issuersToken, KeyPair keys)
+        throws IOException {
+      String attempt = Hashing.sha256().hashBytes(keys.getPrivate().getEncoded()).toString();
+      try (FencelineClient client = FencelineClient.open(address.profile())) {
+        return Objects.requireNonNull(await(client.issuers().signIn(issuersToken, attempt)).token())
+            .token();
+      }
     }
 
     /** The token is good for its first key only, so a second try must show the same one. */

@@ -65,7 +65,7 @@ class AuditorIT {
           .until(() -> Files.readString(shell.file("background.log")).contains("listens"));
       sh(steps.get(2)).expect(0);
       assertThat(sh(steps.get(3)).expect(4).out()).contains("ABSENT");
-      verified = sh(steps.get(4));
+      verified = sh(steps.get(4)).expect(0);
       verifiedAgain = sh(steps.get(5));
     }
     sh("""

@@ -1,33 +1,22 @@
 package io.fenceline.sidecar;
 
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JOSEObjectType;
-import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.jwk.source.RateLimitReachedException;
-import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
-import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
-import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.oidc.IssuerTokens;
+import io.fenceline.oidc.IssuerTokens.Invalid;
 import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class AccessTokens {
   private static final String CLAIM = "fenceline_tickets";
   private static final int FETCH_MILLIS = 10_000;
-  private static final int FETCH_PAUSE_MILLIS = 1_000;
-  private static final int MAX_KEY_SET_BYTES = 1 << 20;
   private static final int MAX_KNOWN = 10_000;
 
   /** So that a key which the issuer has withdrawn soon counts no more. */
@@ -44,52 +31,21 @@ final class AccessTokens {
 
   private record Verified(List<Ticket> tickets, Instant until) {}
 
-  /** The token is not the issuer's, has expired, or is meant for another server. */
-  static final class Invalid extends Exception {
-    Invalid(Exception why) {
-      super(why.getMessage(), why);
-    }
-  }
-
   private final Guard guard;
-  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+  private final IssuerTokens issued;
   private final Map<String, Verified> known = new ConcurrentHashMap<>();
-  private volatile boolean issuerAnswers;
 
   AccessTokens(Guard guard, URI keys, String issuer, String audience) throws IOException {
     this.guard = guard;
-    boolean isLocal =
-        "http".equals(keys.getScheme())
-            && Set.of("localhost", "127.0.0.1").contains(String.valueOf(keys.getHost()));
-    if (!isLocal && !"https".equals(keys.getScheme())) {
-      throw new IllegalArgumentException(
-          "the issuer's keys must come by https, or from loopback, unlike " + keys);
-    }
-    var web = new DefaultResourceRetriever(FETCH_MILLIS, FETCH_MILLIS, MAX_KEY_SET_BYTES);
+    var web =
+        new DefaultResourceRetriever(FETCH_MILLIS, FETCH_MILLIS, IssuerTokens.MAX_KEY_SET_BYTES);
     ResourceRetriever exempt =
         url -> {
           try (Permit.Scope _ = Gate.exempt()) {
-            Resource fetched = web.retrieveResource(url);
-            issuerAnswers = true;
-            return fetched;
-          } catch (IOException e) {
-            issuerAnswers = false;
-            throw e;
+            return web.retrieveResource(url);
           }
         };
-    var source =
-        JWKSourceBuilder.<SecurityContext>create(keys.toURL(), exempt)
-            .outageTolerant(true)
-            .rateLimited(FETCH_PAUSE_MILLIS)
-            .build();
-    processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, source));
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    processor.setJWTClaimsSetVerifier(
-        new DefaultJWTClaimsVerifier<>(
-            audience, new JWTClaimsSet.Builder().issuer(issuer).build(), Set.of("exp")));
+    issued = new IssuerTokens(keys, issuer, audience, exempt, InstantSource.system());
   }
 
   /** The tickets of a token that has been verified lately, or null. It never waits. */
@@ -98,47 +54,32 @@ final class AccessTokens {
     return verified != null && Instant.now().isBefore(verified.until) ? verified.tickets : null;
   }
 
-  /**
-   * Throws an {@code IOException} if the issuer's keys cannot be had, which says nothing of the
-   * token.
-   */
+  /** Throws as {@link IssuerTokens#verify} does. */
   List<Ticket> verify(String token) throws Invalid, IOException {
+    JWTClaimsSet claims = issued.verify(token);
+    List<Ticket> tickets = ticketsIn(claims);
+    if (tickets.stream().anyMatch(guard::isForeign)) {
+      throw new Invalid("its tickets are another cluster's, or from before a restore");
+    }
+    Instant expiry = claims.getExpirationTime().toInstant();
+    Instant soon = Instant.now().plus(REMEMBERED);
+    if (known.size() >= MAX_KNOWN) {
+      known.clear();
+    }
+    known.put(token, new Verified(tickets, expiry.isBefore(soon) ? expiry : soon));
+    return tickets;
+  }
+
+  private static List<Ticket> ticketsIn(JWTClaimsSet claims) throws Invalid {
     try {
-      JWTClaimsSet claims = processor.process(token, null);
-      Instant expiry = claims.getExpirationTime().toInstant();
-      // The verifier allows a minute for the clocks' difference.
-      if (!Instant.now().isBefore(expiry)) {
-        throw new BadJOSEException("it has expired");
-      } else if (claims.getClaim("cnf") != null) {
-        throw new BadJOSEException(
-            "it is bound to a key of its sender's, and the gateway takes only bearer tokens");
-      }
       Map<String, Object> byScope = claims.getJSONObjectClaim(CLAIM);
-      List<Ticket> tickets =
-          byScope == null
-              ? List.of()
-              : byScope.values().stream()
-                  .map(text -> Ticket.parse(String.valueOf(text)))
-                  .distinct()
-                  .toList();
-      if (tickets.stream().anyMatch(guard::isForeign)) {
-        throw new BadJOSEException("its tickets are another cluster's, or from before a restore");
-      }
-      Instant soon = Instant.now().plus(REMEMBERED);
-      if (known.size() >= MAX_KNOWN) {
-        known.clear();
-      }
-      known.put(token, new Verified(tickets, expiry.isBefore(soon) ? expiry : soon));
-      return tickets;
-    } catch (RateLimitReachedException e) {
-      // The keys have just been asked for.
-      if (issuerAnswers) {
-        throw new Invalid(new BadJOSEException("the issuer has no such key", e));
-      }
-      throw new IOException("the last request for them failed", e);
-    } catch (KeySourceException e) {
-      throw new IOException(e.getMessage(), e);
-    } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {
+      return byScope == null
+          ? List.of()
+          : byScope.values().stream()
+              .map(text -> Ticket.parse(String.valueOf(text)))
+              .distinct()
+              .toList();
+    } catch (ParseException | IllegalArgumentException e) {
       throw new Invalid(e);
     }
   }

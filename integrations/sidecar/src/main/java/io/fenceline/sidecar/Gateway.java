@@ -7,6 +7,7 @@ import io.fenceline.export.Request;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.QuickCheck;
+import io.fenceline.oidc.IssuerTokens;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ final class Gateway implements Relay {
       List<Ticket> tickets = tokens.verify(token);
       guard.check(tickets);
       return pass(request, tickets);
-    } catch (AccessTokens.Invalid why) {
+    } catch (IssuerTokens.Invalid why) {
       return challenge(
           401,
           "Bearer error=\"invalid_token\"",

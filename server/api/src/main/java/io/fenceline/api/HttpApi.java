@@ -29,6 +29,7 @@ import io.fenceline.api.endpoint.SetAsideEndpoints;
 import io.fenceline.api.endpoint.StaticFiles;
 import io.fenceline.api.endpoint.WatchEndpoint;
 import io.fenceline.api.http.Access;
+import io.fenceline.api.http.AccessLog;
 import io.fenceline.api.http.Admission;
 import io.fenceline.api.http.ApiLimits;
 import io.fenceline.api.http.ApiMeters;
@@ -38,6 +39,9 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Listener;
 import io.fenceline.api.http.StampedTls;
 import io.fenceline.api.http.StreamEndpoint;
+import io.fenceline.api.signin.IssuerEndpoints;
+import io.fenceline.api.signin.SignInEndpoints;
+import io.fenceline.api.signin.TrustedIssuers;
 import io.fenceline.base.Addresses;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.history.History;
@@ -59,6 +63,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +92,10 @@ final class HttpApi implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("api-certificate").daemon().factory());
 
+  /** A thread for each, since an issuer may hang. Admission bounds them. */
+  private final ExecutorService issuerCalls = Executors.newVirtualThreadPerTaskExecutor();
+
+  private final TrustedIssuers issuers;
   private final Dispatcher dispatcher;
 
   private HttpApi(
@@ -112,6 +121,7 @@ final class HttpApi implements AutoCloseable {
     Executor queries = pool("queries", 2);
     Executor administration = pool("administration", 2);
     Cosigning cosigning = new Cosigning(service, keys, history, pool("checkpoints", 1));
+    issuers = new TrustedIssuers(service);
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, replies, pool("revoke-batches", 2), meters).all(),
@@ -135,10 +145,12 @@ final class HttpApi implements AutoCloseable {
                 new RestoreEndpoints(receipts).all(),
                 new RecoveryEndpoints(log, pool("recovery", 2)).all(),
                 new CredentialEndpoints(log, keys, records, administration).all(),
+                new IssuerEndpoints(log, issuers, issuerCalls).all(),
+                new SignInEndpoints(log, issuers, keys.tokens(), records, issuerCalls).all(),
                 StaticFiles.all())
             .flatMap(List::stream)
             .toList();
-    Access access = new Access(keys.tokens(), service, credentials);
+    Access access = new Access(keys.tokens(), service, credentials, new AccessLog());
     var groups = new RevokeGroupEndpoint(log, replies, access, meters);
     Endpoint calls =
         new StreamEndpoint(plain, groups.endpoint(), groups.waits(), access, meters).endpoint();
@@ -192,6 +204,8 @@ final class HttpApi implements AutoCloseable {
     List.copyOf(vertx.deploymentIDs()).forEach(id -> vertx.undeploy(id).await());
     vertx.close().await();
     certificateTimer.close();
+    issuerCalls.shutdownNow();
+    issuers.close();
 
     pools.forEach(FairPool::close);
   }

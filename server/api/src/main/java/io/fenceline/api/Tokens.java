@@ -9,6 +9,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.CheckedIds;
+import io.fenceline.protocol.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,10 +17,11 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Issues and checks a cluster's API tokens. A token is {@code flt2~id~name~roles~starts~ends~mac},
@@ -28,12 +30,18 @@ import java.util.Set;
  *
  * <p>A token that is confined to some apps is {@code flt3~id~name~roles~apps~starts~ends~mac}. A
  * node that does not know of confinement refuses that prefix, where it would ignore an added claim.
+ *
+ * <p>One from a sign-in is {@code flt4~id~name~roles~apps~issuer~revision~starts~ends~mac}, with
+ * its name in base 64. A person's name begins with the issuer's and a colon, which no other token's
+ * can have.
  */
 public final class Tokens {
   public static final Duration LIFETIME = Duration.ofDays(365);
 
   private static final String VERSION = "flt2";
   private static final String CONFINED_VERSION = "flt3";
+  private static final String SESSION_VERSION = "flt4";
+  private static final int MAX_POOL_NAME = 40;
   private static final String ENDLESS_VERSION = "flt1";
   private static final String KEY_HEADING = "fenceline-token-key-1 ";
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -84,13 +92,50 @@ public final class Tokens {
 
   /** A join token for any number of hosts. Its name is a pattern of theirs, which no other has. */
   public Token issueForPool(String pool, Instant now, Duration lifetime) {
+    checkPool(pool);
     return make(ids.from(randomHex(16)), pool + "-*", Set.of(Role.JOIN), Apps.ALL, now, lifetime);
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless hosts can be named after it. */
+  public static void checkPool(String pool) {
+    if (Identity.checkName(pool).length() > MAX_POOL_NAME) {
+      throw new IllegalArgumentException(
+          "a pool's name has up to " + MAX_POOL_NAME + " characters");
+    }
+  }
+
+  /** For a person or a pool that has signed in. Its id follows from these 32 hex digits. */
+  public Token issueForSession(
+      String digits,
+      Token.Session session,
+      String name,
+      Set<Role> roles,
+      Apps apps,
+      Instant now,
+      Duration lifetime) {
+    String encoded = Base64.getUrlEncoder().withoutPadding().encodeToString(name.getBytes(UTF_8));
+    return signed(
+        now,
+        lifetime,
+        SESSION_VERSION,
+        ids.from(digits),
+        encoded,
+        namesOf(roles),
+        apps.claim(),
+        session.issuer(),
+        "" + session.revision());
+  }
+
+  public static boolean isFromSignIn(String text) {
+    return text.startsWith(SESSION_VERSION + "~");
   }
 
   /** The same token with a later end, once half of its life is over. Until then, itself. */
   public Token renew(Token token, Instant now) {
     boolean due =
-        !token.isEndless() && now.isAfter(token.starts().plus(token.lifetime().dividedBy(2)));
+        !token.isEndless()
+            && token.session() == null
+            && now.isAfter(token.starts().plus(token.lifetime().dividedBy(2)));
     return due
         ? make(token.id(), token.name(), token.roles(), token.apps(), now, token.lifetime())
         : token;
@@ -98,19 +143,19 @@ public final class Tokens {
 
   private Token make(
       String id, String name, Set<Role> roles, Apps apps, Instant now, Duration lifetime) {
-    Instant starts = now.truncatedTo(ChronoUnit.SECONDS);
-    Instant ends = starts.plusSeconds(lifetime.toSeconds());
-    String roleNames = roles.stream().sorted().map(Role::toString).collect(joining("+"));
-    String claims =
-        String.join(
-            "~",
-            apps.isConfined() ? CONFINED_VERSION : VERSION,
-            id,
-            name,
-            apps.isConfined() ? roleNames + "~" + apps.claim() : roleNames,
-            "" + starts.getEpochSecond(),
-            "" + ends.getEpochSecond());
-    return new Token(id, name, roles, apps, starts, ends, claims + "~" + sign(claims));
+    return apps.isConfined()
+        ? signed(now, lifetime, CONFINED_VERSION, id, name, namesOf(roles), apps.claim())
+        : signed(now, lifetime, VERSION, id, name, namesOf(roles));
+  }
+
+  private Token signed(Instant now, Duration lifetime, String... parts) {
+    long starts = now.getEpochSecond();
+    String claims = String.join("~", parts) + "~" + starts + "~" + (starts + lifetime.toSeconds());
+    return read(claims + "~" + sign(claims));
+  }
+
+  private static String namesOf(Set<Role> roles) {
+    return roles.stream().sorted().map(Role::toString).collect(joining("+"));
   }
 
   /**
@@ -120,11 +165,11 @@ public final class Tokens {
    * @throws io.fenceline.client.FencelineException if it is anything else
    */
   public Token check(String text) {
-    boolean endless = text.startsWith(ENDLESS_VERSION + "~");
-    boolean confined = text.startsWith(CONFINED_VERSION + "~");
-    if (!endless && !confined && !text.startsWith(VERSION + "~")) {
+    if (Stream.of(
+            VERSION + "~", CONFINED_VERSION + "~", SESSION_VERSION + "~", ENDLESS_VERSION + "~")
+        .noneMatch(text::startsWith)) {
       throw UNAUTHENTICATED.because(
-          "that is not a token of format version 1 to 3: those start flt1~, flt2~ or flt3~");
+          "that is not a token of format version 1 to 4: those start flt1~ to flt4~");
     }
     int end = text.lastIndexOf('~');
     String claims = text.substring(0, end);
@@ -132,21 +177,41 @@ public final class Tokens {
         sign(claims).getBytes(UTF_8), text.substring(end + 1).getBytes(UTF_8))) {
       throw UNAUTHENTICATED.because("the token is damaged, or belongs to another cluster");
     }
-    String[] parts = claims.split("~", -1);
+    return read(text);
+  }
+
+  private static Token read(String text) {
+    String[] parts = text.split("~", -1);
+    boolean endless = parts[0].equals(ENDLESS_VERSION);
+    boolean hasApps =
+        parts[0].equals(CONFINED_VERSION) || (isFromSignIn(text) && !parts[4].isEmpty());
     Set<Role> roles = Arrays.stream(parts[3].split("\\+", -1)).map(Role::parse).collect(toSet());
-    Apps apps = confined ? Apps.ofClaim(parts[4]) : Apps.ALL;
+    Apps apps = hasApps ? Apps.ofClaim(parts[4]) : Apps.ALL;
     Instant starts =
-        endless ? Instant.EPOCH : Instant.ofEpochSecond(Long.parseLong(parts[parts.length - 2]));
+        endless ? Instant.EPOCH : Instant.ofEpochSecond(Long.parseLong(parts[parts.length - 3]));
     Instant ends =
         endless
             ? CertificateTerms.NO_END
-            : Instant.ofEpochSecond(Long.parseLong(parts[parts.length - 1]));
-    return new Token(parts[1], parts[2], roles, apps, starts, ends, text);
+            : Instant.ofEpochSecond(Long.parseLong(parts[parts.length - 2]));
+    String name = isFromSignIn(text) ? decode(parts[2]) : parts[2];
+    Token.Session session =
+        isFromSignIn(text) ? new Token.Session(parts[5], Long.parseLong(parts[6])) : null;
+    return new Token(parts[1], name, roles, apps, starts, ends, session, text);
   }
 
   /** The name that a token claims, for a holder who has no key to check it with. */
   public static String nameIn(String text) {
-    return text.split("~", -1)[2];
+    String name = text.split("~", -1)[2];
+    return isFromSignIn(text) ? decode(name) : name;
+  }
+
+  /** The same for its id. */
+  public static String idIn(String text) {
+    return text.split("~", -1)[1];
+  }
+
+  private static String decode(String name) {
+    return new String(Base64.getUrlDecoder().decode(name), UTF_8);
   }
 
   private String sign(String claims) {

@@ -659,6 +659,7 @@ paths:
                 app: { $ref: "#/components/schemas/Text" }
                 scope: { $ref: "#/components/schemas/Scope" }
                 case: { $ref: "#/components/schemas/Text" }
+                requester: { type: string, description: "A token's name, or `ISSUER:PERSON`. No index helps, so give times too." }
                 from: { type: string, format: date-time, description: The earliest acceptance to match. }
                 until: { type: string, format: date-time, description: The first acceptance not to match. }
                 after: { type: integer, minimum: 0, description: The last page's `next`. }
@@ -1206,6 +1207,109 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/IssuedToken" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/issuers:
+    get:
+      operationId: issuers
+      summary: The trusted OpenID Connect issuers
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: Each under its name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [issuers]
+                properties:
+                  issuers: { type: object, additionalProperties: { $ref: "#/components/schemas/Issuer" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/issuers/{name}:
+    put:
+      operationId: trustIssuer
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string, pattern: "^[a-z0-9][a-z0-9-]{0,31}$" } }
+      summary: Trust an issuer, or change it
+      description: The node first fetches its addresses and its keys. A change signs out all who came through it.
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Issuer" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: removeIssuer
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string, pattern: "^[a-z0-9][a-z0-9-]{0,31}$" } }
+      summary: End the trust in an issuer, and sign out all who came through it
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sign-ins:
+    post:
+      operationId: signIn
+      summary: Exchange an issuer's token for the cluster's, or collect a sign-in that was begun here
+      description: An issuer's token works once. Only a request with the same `attempt` can repeat the exchange.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              oneOf: [required: [token, attempt], required: [device_code]]
+              properties:
+                token: { type: string, description: A JSON Web Token. }
+                attempt: { type: string, minLength: 16, description: A secret of the caller's choice. }
+                issuer: { type: string }
+                device_code: { type: string }
+      responses:
+        "200":
+          description: A person's token, a pool's join token, or no token while the person has yet to approve.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [roles, slower]
+                properties:
+                  token: { $ref: "#/components/schemas/IssuedToken" }
+                  name: { type: string, description: The requester in its receipts. }
+                  roles: { type: array, items: { type: string } }
+                  slower: { type: boolean, description: Wait five seconds longer between further requests. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sign-ins/device:
+    post:
+      operationId: beginSignIn
+      summary: Begin a sign-in that a person approves at the issuer (RFC 8628)
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                issuer: { type: string, description: Needed only if people can sign in at several. }
+      responses:
+        "200":
+          description: Show the person `url` and `user_code`, and send `device_code` to `/v1/sign-ins` at the interval.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [issuer, url, user_code, device_code, interval_seconds]
+                properties:
+                  issuer: { type: string }
+                  url: { type: string }
+                  user_code: { type: string }
+                  device_code: { type: string }
+                  interval_seconds: { type: integer }
         default: { $ref: "#/components/responses/Problem" }
   /v1/credentials:
     get:
@@ -2216,6 +2320,33 @@ components:
           items: { type: object }
         statement: { type: object, description: What the log recorded for this and neighbouring revokes. }
         proof: { type: object, description: What `fenceline verify` checks. }
+    Issuer:
+      type: object
+      additionalProperties: false
+      required: [url, audience, rules]
+      properties:
+        url: { type: string, description: As its tokens give it in `iss`. }
+        audience: { type: string, description: What they must have in `aud`. People sign in through the client of that id. }
+        keys: { type: string, description: The address of its key set. By default discovery gives it. }
+        authority: { type: string, description: PEM certificates to trust for its addresses. }
+        name_claim: { type: string, default: sub }
+        scopes: { type: string, default: openid profile email }
+        session_seconds: { type: integer, minimum: 1, maximum: 86400, default: 28800 }
+        rules:
+          description: The first that matches a token decides.
+          type: array
+          minItems: 1
+          items:
+            type: object
+            additionalProperties: false
+            required: [claim, value]
+            oneOf: [required: [roles], required: [pool]]
+            properties:
+              claim: { type: string, description: A claim's name or a JSON pointer. }
+              value: { type: string }
+              roles: { type: array, items: { enum: [grant, lookup, revoke, audit, admin, monitor] } }
+              apps: { type: array, minItems: 1, items: { type: string } }
+              pool: { type: string, maxLength: 40 }
     IssuedToken:
       type: object
       required: [id, token, ends]

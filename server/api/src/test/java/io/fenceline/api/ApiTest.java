@@ -336,6 +336,18 @@ class ApiTest extends OnThreeNodes {
     fresh.post(
         "/v1/recovery/confirmations?exported=2020-01-01T00:00:00Z",
         "{'grants':[{'patient':'p','app':'a','scope':'s','since':'2019-01-01T00:00:00Z'}]}");
+    try (MockIssuer issuer = new MockIssuer()) {
+      fresh.send(
+          "PUT",
+          "/v1/issuers/doc",
+          "{'url':'%s','audience':'fenceline','rules':[{'claim':'sub','value':'ada','roles':['audit']}]}"
+              .formatted(issuer.url));
+      fresh.get("/v1/issuers");
+      issuer.approved = issuer.sign(issuer.claims("ada"));
+      String code = fresh.post("/v1/sign-ins/device", "{}").json().get("device_code").asText();
+      fresh.post("/v1/sign-ins", "{'device_code':'" + code + "'}");
+      fresh.send("DELETE", "/v1/issuers/doc", "");
+    }
     assertThat(fresh.contract().succeeded)
         .containsExactlyInAnyOrderElementsOf(
             Contract.operations().stream().map(Contract.Operation::label).toList());

@@ -56,6 +56,23 @@ class ConsoleSignOutIT {
 
   @ParameterizedTest(autoCloseArguments = false)
   @FieldSource("browsers")
+  void aPersonSignsInThroughAnIssuerAndIsSignedOutWithIt(Browser browser) throws Exception {
+    try (MockIssuer issuer = new MockIssuer()) {
+      await(client.issuers().trust("corp", issuer.with(MockIssuer.group("officers", "audit"))));
+      browser.open(cluster.files.config("n1"));
+      browser.click("#through-issuer");
+      browser.shows("#approve", MockIssuer.USER_CODE);
+
+      issuer.approved = issuer.sign(issuer.claims("ada", "officers"));
+      browser.shows("#receipts", PATIENT);
+
+      await(client.issuers().remove("corp"));
+      showsOnlyTheForm(browser, "flt4~");
+    }
+  }
+
+  @ParameterizedTest(autoCloseArguments = false)
+  @FieldSource("browsers")
   void backAfterSigningOutAtAnotherNodeShowsTheForm(Browser browser) throws Exception {
     String token = cluster.profile("auditor", Role.AUDIT).token();
     browser.signIn(cluster.files.config("n1"), token);

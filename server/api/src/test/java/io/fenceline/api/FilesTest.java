@@ -127,6 +127,8 @@ class FilesTest {
     assertThatThrownBy(() -> tokens.check("flt3" + token.text().substring(4)))
         .hasMessageContaining("damaged");
     assertThatThrownBy(() -> tokens.check("flt4" + token.text().substring(4)))
+        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> tokens.check("flt5" + token.text().substring(4)))
         .hasMessageContaining("version 1");
     assertThatThrownBy(() -> files.issueToken("a~admin", Set.of(Role.GRANT)))
         .hasMessageContaining("name");

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit the most receipts on a page, up to {@link #MAX_LIMIT}
  * @param wholeApps canonical names of further apps, whose revokes as a whole match too
  * @param withHolds whether holds and lifts match. Whatever counts revokes must leave them out.
+ * @param requester only what was asked for under this name. No index helps with that.
  */
 public record Query(
     Target target,
@@ -33,7 +34,8 @@ public record Query(
     long after,
     int limit,
     Set<String> wholeApps,
-    boolean withHolds) {
+    boolean withHolds,
+    @Nullable String requester) {
   public static final int MAX_LIMIT = 1_000;
 
   /** The target of a recovery's hold, and of the lifts that confirm its grants. */
@@ -60,7 +62,7 @@ public record Query(
       @Nullable Instant until,
       long after,
       int limit) {
-    this(target, caseReference, from, until, after, limit, Set.of(), false);
+    this(target, caseReference, from, until, after, limit, Set.of(), false, null);
   }
 
   /** In any case, or none. */
@@ -70,11 +72,16 @@ public record Query(
   }
 
   public Query page(long after, int limit) {
-    return new Query(target, caseReference, from, until, after, limit, wholeApps, withHolds);
+    return new Query(
+        target, caseReference, from, until, after, limit, wholeApps, withHolds, requester);
   }
 
   public Query includingHolds() {
-    return new Query(target, caseReference, from, until, after, limit, wholeApps, true);
+    return new Query(target, caseReference, from, until, after, limit, wholeApps, true, requester);
+  }
+
+  public Query requestedBy(@Nullable String name) {
+    return new Query(target, caseReference, from, until, after, limit, wholeApps, withHolds, name);
   }
 
   /** The same search, which also finds the revokes of the whole apps that these grants are to. */
@@ -84,7 +91,7 @@ public record Query(
             .filter(grant -> withHolds || grant.getRecord().getAppRevoked())
             .map(ListedGrant::getApp)
             .collect(toUnmodifiableSet());
-    return new Query(target, caseReference, from, until, after, limit, apps, withHolds);
+    return new Query(target, caseReference, from, until, after, limit, apps, withHolds, requester);
   }
 
   /** Whether any time from {@code earliest} to {@code latest} is in the range. */
@@ -95,6 +102,7 @@ public record Query(
   boolean matches(Revoke revoke) {
     return (withHolds || revoke.action().revokes())
         && (caseReference == null || caseReference.equals(revoke.caseReference()))
+        && (requester == null || requester.equals(revoke.requester()))
         && (matchesRecovery(revoke)
             || (!isConfirmationOfOthers(revoke) && matches(revoke.target())))
         && overlaps(revoke.accepted().latest(), revoke.accepted().latest());

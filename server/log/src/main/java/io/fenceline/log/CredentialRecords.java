@@ -29,6 +29,12 @@ public final class CredentialRecords {
 
   private static final String RECORD = "credential.";
 
+  /** Under the digest of an issuer's token: when that expires, and its {@link FirstUse}. */
+  private static final String SIGN_IN = "signed-in.";
+
+  /** When an issuer's token was first exchanged, and a digest of that attempt. */
+  public record FirstUse(String attempt, Instant at) {}
+
   private record Withdrawn(Map<String, String> settings, Set<String> nodes) {}
 
   private final Service service;
@@ -82,7 +88,13 @@ public final class CredentialRecords {
         tokenEnds().entrySet().stream()
             .filter(end -> Instant.parse(end.getValue()).isBefore(time))
             .map(end -> tokenEndPrefix + end.getKey());
-    return Stream.concat(tokens, records).filter(service.settings()::containsKey);
+    Stream<String> signIns =
+        service.settings().entrySet().stream()
+            .filter(each -> each.getKey().startsWith(SIGN_IN))
+            .filter(each -> Instant.parse(each.getValue().split(" ", -1)[0]).isBefore(time))
+            .map(Map.Entry::getKey);
+    return Stream.concat(signIns, Stream.concat(tokens, records))
+        .filter(service.settings()::containsKey);
   }
 
   public Optional<CredentialRecord> find(String id) {
@@ -138,6 +150,22 @@ public final class CredentialRecords {
   public Request.Builder claim(CredentialRecord record) {
     return Request.newBuilder()
         .setSetting(setting(prefix + record.id(), record.value()).setIfAbsent(true));
+  }
+
+  /** The request that records who first showed an issuer's token, unless someone has. */
+  public Request claimSignIn(String digest, Instant expires, FirstUse use) {
+    var _ = makeRoom();
+    return Request.newBuilder()
+        .setSetting(
+            setting(SIGN_IN + digest, expires + " " + use.attempt() + " " + use.at())
+                .setIfAbsent(true))
+        .build();
+  }
+
+  public Optional<FirstUse> firstUse(String digest) {
+    return Optional.ofNullable(service.settings().get(SIGN_IN + digest))
+        .map(value -> value.split(" ", -1))
+        .map(parts -> new FirstUse(parts[1], Instant.parse(parts[2])));
   }
 
   /** Notes that a key of this credential was used after it had been replaced. */

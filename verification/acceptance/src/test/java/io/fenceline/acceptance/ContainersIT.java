@@ -140,12 +140,12 @@ class ContainersIT extends OnSite {
             ComponentMain.class.getName(),
             SHARED,
             name);
-    return Pod.read("component.yaml").command(MAIN, shared(), java);
+    return Pod.read("examples.yaml").command(MAIN, shared(), java);
   }
 
   private boolean componentCan(String script) throws Exception {
     List<String> shell = List.of("sh", "-c", "cd " + SHARED + " && (" + script + ")");
-    List<String> command = Pod.read("component.yaml").command(MAIN, shared(), shell);
+    List<String> command = Pod.read("examples.yaml").command(MAIN, shared(), shell);
     return site.start("shell", command).process().waitFor() == 0;
   }
 

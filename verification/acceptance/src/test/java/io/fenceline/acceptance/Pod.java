@@ -1,6 +1,7 @@
 package io.fenceline.acceptance;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Runs a container of a manifest in deploy/kubernetes as a runtime would, with the manifest's
- * command, users and capabilities, in PID and mount namespaces of its own. It has no image: it sees
- * this machine's files, with the checkout at /opt/fenceline.
+ * Runs a container of the Helm chart as a runtime would, with the manifest's command, users and
+ * capabilities, in PID and mount namespaces of its own. It has no image: it sees this machine's
+ * files, with the checkout at /opt/fenceline.
  */
 record Pod(JsonNode spec) {
   private static final String ENTER =
@@ -30,9 +31,29 @@ record Pod(JsonNode spec) {
       JAVA_HOME=/run/java exec "$@"
       """;
 
-  static Pod read(String manifest) throws IOException {
-    Path file = Site.HOME.resolve("deploy/kubernetes").resolve(manifest);
-    return new Pod(new YAMLMapper().readTree(file.toFile()).at("/spec/template/spec"));
+  /** The first pod of a template. */
+  static Pod read(String template) throws IOException {
+    String chart = Site.HOME.resolve("deploy/kubernetes/chart").toString();
+    Process helm =
+        new ProcessBuilder(
+                "helm",
+                "template",
+                chart,
+                "--set=examples.enabled=true",
+                "-s",
+                "templates/" + template)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    byte[] rendered = helm.getInputStream().readAllBytes();
+    try (MappingIterator<JsonNode> all =
+        new YAMLMapper().readerFor(JsonNode.class).readValues(rendered)) {
+      return all.readAll().stream()
+          .map(each -> each.at("/spec/template/spec"))
+          .filter(JsonNode::isObject)
+          .map(Pod::new)
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   /**

@@ -327,7 +327,7 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
         NOT_DONE.because(String.valueOf(Throwables.getRootCause(cause).getMessage())));
   }
 
-  static Reply done(ApiCall call, String what) {
+  public static Reply done(ApiCall call, String what) {
     note(call, what);
     return Reply.json(Map.of("done", what));
   }

@@ -6,6 +6,7 @@ import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 
 import io.fenceline.api.Role;
+import io.fenceline.api.http.AccessLog;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
@@ -36,6 +37,7 @@ public record AffectedEndpoint(
   }
 
   private Future<Reply> page(ApiCall call) {
+    AccessLog.look(call, "a page of the affected");
     return call.body().compose(body -> page(call, RequestReader.fields(body, FIELDS)));
   }
 

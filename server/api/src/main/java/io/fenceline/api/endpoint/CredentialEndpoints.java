@@ -59,8 +59,6 @@ public record CredentialEndpoints(
   /** A pool's host is named after its key, so that it cannot take another's name. */
   private static final int POOL_DIGITS = 16;
 
-  private static final int MAX_POOL_NAME = 40;
-
   /** With a join token's id after it, a credential's id. So one token enrols one key. */
   private static final String ENROLLED = "40000000";
 
@@ -79,6 +77,9 @@ public record CredentialEndpoints(
 
   /** The new end is recorded first, so that no list calls a token expired that still works. */
   private Future<Reply> renewToken(ApiCall call) {
+    if (call.token().session() != null) {
+      throw FORBIDDEN.because("a sign-in is not renewed; run 'fenceline login' again");
+    }
     Token token = keys.tokens().renew(call.token(), now());
     Reply reply = describe(token);
     return token.equals(call.token())
@@ -87,7 +88,7 @@ public record CredentialEndpoints(
   }
 
   private Future<Reply> tokenEnds(ApiCall call) {
-    return catchUp(call)
+    return log.catchUp(call)
         .compose(_ -> call.offload(workers, () -> Reply.json(Map.of("ends", records.tokenEnds()))));
   }
 
@@ -101,7 +102,7 @@ public record CredentialEndpoints(
     SettingRequest.Builder setting =
         SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + id).setValue(call.token().name());
     return log.submit(call, Request.newBuilder().setSetting(setting))
-        .compose(_ -> isIssued(id) ? Future.succeededFuture() : catchUp(call))
+        .compose(_ -> isIssued(id) ? Future.succeededFuture() : log.catchUp(call))
         .map(_ -> {
           if (isIssued(id)) {
             return AdminEndpoints.done(call, "withdrew " + id);
@@ -121,7 +122,7 @@ public record CredentialEndpoints(
   }
 
   private Future<Reply> withdrawals(ApiCall call) {
-    return catchUp(call)
+    return log.catchUp(call)
         .map(_ -> CredentialRecords.withdrawnIds(log.service()).sorted().toList())
         .map(ids -> Reply.json(Map.of("withdrawn", ids)));
   }
@@ -134,7 +135,7 @@ public record CredentialEndpoints(
                 .map(each -> new KnownHost(each.id(), each.name()))
                 .sorted(comparing(KnownHost::name))
                 .toList();
-    return catchUp(call)
+    return log.catchUp(call)
         .compose(_ -> call.offload(workers, () -> Reply.json(Map.of("hosts", known.get()))));
   }
 
@@ -154,12 +155,11 @@ public record CredentialEndpoints(
   }
 
   private Token invitePool(RequestFields fields) {
-    String pool = valid(() -> Identity.checkName(fields.requiredText("pool")));
-    if (fields.text("host").isPresent() || pool.length() > MAX_POOL_NAME) {
-      throw INVALID.because(
-          "give either a host, or a pool of up to " + MAX_POOL_NAME + " characters");
+    if (fields.text("host").isPresent()) {
+      throw INVALID.because("give either a host, or a pool");
     }
-    return keys.tokens().issueForPool(pool, now(), lifetime(fields, MAX_POOL_SECONDS));
+    Duration lifetime = lifetime(fields, MAX_POOL_SECONDS);
+    return valid(() -> keys.tokens().issueForPool(fields.requiredText("pool"), now(), lifetime));
   }
 
   private static Duration lifetime(RequestFields fields, long mostSeconds) {
@@ -205,7 +205,7 @@ public record CredentialEndpoints(
             0,
             digest);
     return log.submit(call, records.claim(record))
-        .compose(_ -> catchUp(call))
+        .compose(_ -> log.catchUp(call))
         .compose(_ -> call.await(log.service().status()))
         .compose(status -> call.offload(workers, () -> certify(host, key, now, status)));
   }
@@ -253,11 +253,6 @@ public record CredentialEndpoints(
     return log.service()
         .agreedTime()
         .orElseThrow(() -> unavailable("no majority says what time it is"));
-  }
-
-  private Future<Void> catchUp(ApiCall call) {
-    return call.await(log.service().catchUp())
-        .recover(_ -> Future.failedFuture(unavailable("this node lags; try another")));
   }
 
   private static Reply describe(Token token) {

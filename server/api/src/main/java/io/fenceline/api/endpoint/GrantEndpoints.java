@@ -11,6 +11,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
 import io.fenceline.api.Role;
+import io.fenceline.api.http.AccessLog;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Problems;
@@ -196,6 +197,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
   }
 
   private Future<Reply> list(ApiCall call) {
+    AccessLog.look(call, "a patient's grants");
     return call.body()
         .map(body -> RequestReader.one(body, PATIENT).getTarget())
         .compose(target ->

@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fenceline.api.http.ApiCall;
+import io.fenceline.api.http.Problems;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineException;
 import io.fenceline.log.Service;
@@ -32,7 +33,13 @@ public record LogClient(Service service, Confinement confinement) {
   private static final int OVERLOADED_RETRY_MILLIS = 50;
   private static final int CALL_KEY_BYTES = 16;
 
-  Future<Answer> submit(ApiCall call, Request.Builder request) {
+  /** Completes once this node has applied all that was committed before. */
+  public Future<Void> catchUp(ApiCall call) {
+    return call.await(service.catchUp())
+        .recover(_ -> Future.failedFuture(Problems.unavailable("this node lags; try another")));
+  }
+
+  public Future<Answer> submit(ApiCall call, Request.Builder request) {
     return checked(call, call.await(confinement.submit(call.token(), request.build())));
   }
 

@@ -100,6 +100,7 @@ public record RevokeGroupEndpoint(
     for (int i = 0; i < revokes.size(); i++) {
       FencelineException forbidden = RevokeEndpoints.refusal(call, revokes.get(i).getTargets(0));
       if (forbidden != null) {
+        access.log().failed(endpoint(), call.token(), forbidden);
         outcomes.add(new GroupReplies.Outcome(null, forbidden.problem()));
         continue;
       }

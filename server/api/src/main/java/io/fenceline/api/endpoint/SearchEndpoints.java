@@ -5,6 +5,7 @@ import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.INVALID;
 
 import io.fenceline.api.Role;
+import io.fenceline.api.http.AccessLog;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
@@ -35,7 +36,17 @@ import java.util.function.Function;
  */
 public record SearchEndpoints(HistoryReader receipts, Executor workers) {
   private static final List<String> SEARCH_FIELDS =
-      List.of("patient", "app", "scope", "case", "from", "until", "after", "limit", "include");
+      List.of(
+          "patient",
+          "app",
+          "scope",
+          "case",
+          "requester",
+          "from",
+          "until",
+          "after",
+          "limit",
+          "include");
 
   public List<Endpoint> all() {
     Set<Role> audit = Set.of(Role.AUDIT);
@@ -97,15 +108,16 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
     Query query =
         valid(() ->
             new Query(
-                new Target(
-                    fields.text("patient").orElse(""),
-                    checked("app", fields.text("app").orElse(""), Texts::checkName),
-                    checked("scope", fields.text("scope").orElse(""), Texts::checkScope)),
-                fields.caseReference().orElse(null),
-                fields.time("from").orElse(null),
-                fields.time("until").orElse(null),
-                fields.number("after", 0, Long.MAX_VALUE, 0),
-                (int) fields.number("limit", 1, Query.MAX_LIMIT, 100)));
+                    new Target(
+                        fields.text("patient").orElse(""),
+                        checked("app", fields.text("app").orElse(""), Texts::checkName),
+                        checked("scope", fields.text("scope").orElse(""), Texts::checkScope)),
+                    fields.caseReference().orElse(null),
+                    fields.time("from").orElse(null),
+                    fields.time("until").orElse(null),
+                    fields.number("after", 0, Long.MAX_VALUE, 0),
+                    (int) fields.number("limit", 1, Query.MAX_LIMIT, 100))
+                .requestedBy(fields.text("requester").orElse(null)));
     return fields.choice("include", "revokes", "holds").equals("holds")
         ? query.includingHolds()
         : query;
@@ -168,6 +180,7 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
   }
 
   private <T> Future<T> about(ApiCall call, String patient, Function<PatientGrants, T> question) {
+    AccessLog.look(call, "a patient's grants and receipts");
     return list(call, patient)
         .compose(listing -> receipts.held(call, listing.getEvent()).map(listing))
         .compose(listing ->

@@ -32,6 +32,7 @@ public final class StaticFiles {
         file("console/holds.js", SCRIPT),
         file("console/pace.js", SCRIPT),
         file("console/patient.js", SCRIPT),
+        file("console/sign-in.js", SCRIPT),
         file("console/receipts.js", SCRIPT));
   }
 

@@ -10,6 +10,7 @@ import io.fenceline.api.Role;
 import io.fenceline.api.Token;
 import io.fenceline.api.Tokens;
 import io.fenceline.api.endpoint.Confinement;
+import io.fenceline.api.signin.TrustedIssuers;
 import io.fenceline.log.LogNode;
 import io.fenceline.log.Service;
 import io.vertx.core.Future;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may use an endpoint. */
-public record Access(Tokens tokens, Service service, CredentialReport report) {
+public record Access(Tokens tokens, Service service, CredentialReport report, AccessLog log) {
 
   private static final String BEARER = "Bearer ";
 
@@ -104,11 +105,17 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
     // Only the majority's time counts, so one wrong clock ends no token.
     if (service.agreedTime().filter(token.ends()::isBefore).isPresent()) {
       throw UNAUTHENTICATED.because(
-          "the %s expired at %s; an administrator can issue another"
-              .formatted(token, token.ends()));
+          "the %s expired at %s; %s"
+              .formatted(
+                  token,
+                  token.ends(),
+                  token.session() == null
+                      ? "an administrator can issue another"
+                      : "sign in again"));
     }
     if (service.settings().containsKey(LogNode.WITHDRAWN + token.id())) {
       throw UNAUTHENTICATED.because("the " + token + " has been withdrawn");
     }
+    TrustedIssuers.refuseIfSignedOut(service, token);
   }
 }

@@ -13,9 +13,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
-import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
-import io.fenceline.api.Role;
 import io.fenceline.api.Token;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineException;
@@ -28,15 +26,10 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.net.URLDecoder;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes a request through routing, access and admission to its endpoint, and sends the reply. */
 public record Dispatcher(
     List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
-  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final String NO_ENDPOINT = "none";
   public static final long SEND_MILLIS = 10_000;
   private static final int PIECE_BYTES = 256 << 10;
@@ -60,16 +53,17 @@ public record Dispatcher(
     try {
       Endpoint endpoint = route(request);
       label = endpoint.label();
-      Token token = access.identify(endpoint, request.getHeader("authorization"));
-      run(endpoint, admit(http, endpoint, token), http);
+      run(endpoint, admit(http, endpoint), http);
     } catch (RuntimeException e) {
       sendUncharged(http, label, refusal(request, label, e))
           .onComplete(_ -> http.connection().closeIfPlaceless());
     }
   }
 
-  private ApiCall admit(HttpTransport http, Endpoint endpoint, @Nullable Token token) {
+  private ApiCall admit(HttpTransport http, Endpoint endpoint) {
+    Token token = null;
     try {
+      token = access.identify(endpoint, http.request().getHeader("authorization"));
       if (token != null) {
         access.check(endpoint, token);
         if (!http.connection().admits(token.id())) {
@@ -81,23 +75,8 @@ public record Dispatcher(
       return new ApiCall(
           http, token, parameters(http.request(), endpoint), admission, endpoint.kind());
     } catch (RuntimeException e) {
-      noteRefusal(endpoint, token, e);
+      access.log().failed(endpoint, token, e);
       throw e;
-    }
-  }
-
-  /** Administration that succeeds is logged where it is done. */
-  private static void noteRefusal(Endpoint endpoint, @Nullable Token token, Throwable cause) {
-    if (token != null && endpoint.roles().equals(Set.of(Role.ADMIN))) {
-      String why =
-          Throwables.getRootCause(cause) instanceof FencelineException refusal
-              ? refusal.problem().detail()
-              : "the node failed";
-      LOG.atWarn()
-          .addKeyValue("by", token)
-          .addKeyValue("refused", endpoint.label())
-          .addKeyValue("why", why)
-          .log("Administration");
     }
   }
 
@@ -116,7 +95,8 @@ public record Dispatcher(
     String label = endpoint.label();
     access
         .serve(endpoint, call)
-        .onFailure(cause -> noteRefusal(endpoint, call.hasToken() ? call.token() : null, cause))
+        .onFailure(
+            cause -> access.log().failed(endpoint, call.hasToken() ? call.token() : null, cause))
         .map(reply -> chargedToToken(call, reply))
         .otherwise(cause -> refusal(http.request(), label, cause))
         .compose(

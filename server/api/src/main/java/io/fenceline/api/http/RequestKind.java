@@ -30,6 +30,10 @@ public enum RequestKind {
   /** Status and metrics matter most when the node is busy. */
   MONITOR(64, 0, 200, false),
   ADMIN(8, RequestKind.SMALL, 500, false),
+  /** It comes with no token of the cluster's, so all its callers count as one. */
+  SIGN_IN(1_024, 32 << 10, 500, false),
+  /** A person's sign-in waits for the issuer, and must leave room for hosts if that hangs. */
+  APPROVAL(64, RequestKind.SMALL, 500, false),
   /**
    * Answered from memory at once, with no token. A probe is never refused for being one too many.
    */
@@ -58,10 +62,15 @@ public enum RequestKind {
 
   /**
    * Whether its replies may tell of patients. A stream's calls are judged one by one, and
-   * administration asks the majority before it acts.
+   * administration and sign-ins ask the majority before they act.
    */
   boolean needsMajority() {
-    return this != PUBLIC && this != MONITOR && this != STREAM && this != ADMIN;
+    return this != PUBLIC
+        && this != SIGN_IN
+        && this != APPROVAL
+        && this != MONITOR
+        && this != STREAM
+        && this != ADMIN;
   }
 
   boolean isBatch() {

@@ -64,6 +64,7 @@ public final class StreamEndpoint {
           ApiCall call = opening.another(line, endpoint.kind());
           return access.serve(endpoint, call).andThen(_ -> call.leave());
         })
+        .onFailure(cause -> access.log().failed(endpoint, opening.token(), cause))
         .otherwise(cause -> Reply.of(Problems.of(label, cause)))
         .onSuccess(reply -> meters.answered(label, reply.status()));
   }

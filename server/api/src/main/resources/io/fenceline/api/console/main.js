@@ -8,6 +8,7 @@ import { drawFleet, refreshRegistry, weakGuardsAt } from "./fleet.js";
 import { drawHolds, forgetHolds, refreshHolds, startHolds } from "./holds.js";
 import { drawPace, measurePace } from "./pace.js";
 import { drawReceipts, forgetReceipts, latest, refreshReceipts, startReceipts } from "./receipts.js";
+import { startSignIn } from "./sign-in.js";
 import { headlines } from "./wording.js";
 
 const REFRESH_MILLIS = 700;
@@ -154,6 +155,7 @@ byId("filter").oninput = draw;
 byId("sign-out").onclick = () => signOut("");
 show("sign-in-error", sessionStorage.getItem("why") ?? "");
 sessionStorage.removeItem("why");
+startSignIn(signIn);
 startDialog();
 startAffected();
 startHolds(() => {

@@ -160,7 +160,8 @@ final class EarlierEpochs {
     }
     Target target = new Target(patient, "", "");
     for (Long from = after; from != null; ) {
-      Query query = new Query(target, null, null, null, from, Query.MAX_LIMIT, wholeApps, false);
+      Query query =
+          new Query(target, null, null, null, from, Query.MAX_LIMIT, wholeApps, false, null);
       from = history.revokes(query, upTo.position(), found);
     }
   }

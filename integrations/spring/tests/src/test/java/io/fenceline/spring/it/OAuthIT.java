@@ -1,12 +1,18 @@
 package io.fenceline.spring.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.IssuedToken;
+import io.fenceline.client.Issuer;
+import io.fenceline.client.Issuers;
+import io.fenceline.client.Profile;
+import io.fenceline.client.SignIn;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.Threads;
@@ -18,6 +24,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +105,37 @@ class OAuthIT {
     assertReads(patient, again.accessToken());
     assertThat(online.refresh().statusCode()).isEqualTo(400);
     assertThat(offline.refresh().statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void anOperatorSignsInAtKeycloakAndRevokesUnderTheirOwnName() throws Exception {
+    Patient officer = user("");
+    keycloak.admin(
+        "POST",
+        "/clients",
+        """
+        {"clientId":"fenceline","publicClient":true,"defaultClientScopes":["basic"],
+         "attributes":{"oauth2.device.authorization.grant.enabled":"true"}}
+        """);
+    var rule = new Issuer.Rule("sub", officer.id(), List.of("revoke"), null, null);
+    var issuer =
+        new Issuer(keycloak.issuer(), "fenceline", null, null, null, "openid", null, List.of(rule));
+    Issuers issuers = site.cluster.client().issuers();
+    FencelineClient.await(issuers.trust("corp", issuer));
+
+    SignIn.Device begun = FencelineClient.await(issuers.begin(null));
+    Login.approveDevice(keycloak, officer.id(), "fenceline", begun.url());
+    IssuedToken token =
+        Objects.requireNonNull(FencelineClient.await(issuers.collect(begun)).token());
+
+    try (var own =
+        FencelineClient.open(
+            Profile.read(site.directory.resolve("cluster/client.json")).withToken(token.token()))) {
+      assertThat(own.revoke(Targets.patient(officer.id())).await().requester())
+          .isEqualTo("corp:" + officer.id());
+    }
+    assertThatThrownBy(() -> FencelineClient.await(issuers.collect(begun)))
+        .hasMessageContaining("begin again");
   }
 
   @Test

@@ -1,3 +1,4 @@
+{{- if .Values.feeders.enabled }}
 # One feeder on each machine that is set aside for it. docs/deployment.md has the steps.
 # It mounts a hostPath, so its namespace needs the Pod Security level "privileged".
 apiVersion: apps/v1
@@ -30,7 +31,7 @@ spec:
       dnsPolicy: ClusterFirstWithHostNet
       containers:
         - name: feeder
-          image: fenceline:0.5.0
+          image: {{ include "fenceline.image" . }}
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args: [feeder, --config, /etc/fenceline/feeder/feeder.json, --metrics, "0.0.0.0:7405"]
           env:
@@ -57,3 +58,4 @@ spec:
         # Each has a credential of its own, so that one can be withdrawn alone.
         - name: credential
           hostPath: { path: /etc/fenceline/feeder, type: Directory }
+{{- end }}

@@ -1,3 +1,5 @@
+{{- if .Values.agents.enabled }}
+{{- $enrol := .Values.agents.enrol }}
 # One agent on each machine. docs/deployment.md explains the users and the mounts.
 # It mounts a hostPath, so its namespace needs the Pod Security level "privileged".
 apiVersion: apps/v1
@@ -20,10 +22,14 @@ spec:
     spec:
       priorityClassName: system-node-critical
       automountServiceAccountToken: false
+      {{- if $enrol.authority }}
+      serviceAccountName: fenceline-agent
+      {{- end }}
+      tolerations: {{ toJson .Values.agents.tolerations }}
       initContainers:
         # The kubelet makes the directory for root, and open to all.
         - name: directory
-          image: fenceline:0.5.0
+          image: {{ include "fenceline.image" . }}
           command: [install, -d, -o, "7400", -g, "7401", -m, "750", /run/fenceline, /var/lib/fenceline-agent]
           securityContext:
             runAsUser: 0
@@ -31,9 +37,34 @@ spec:
           volumeMounts:
             - { name: shared, mountPath: /run/fenceline }
             - { name: evidence, mountPath: /var/lib/fenceline-agent }
+        {{- if $enrol.authority }}
+        - name: credential-directory
+          image: {{ include "fenceline.image" . }}
+          command: [install, -d, -o, "7400", -g, "7400", -m, "700", /etc/fenceline/agent]
+          securityContext:
+            runAsUser: 0
+            capabilities: { drop: [ALL], add: [CHOWN, FOWNER] }
+          volumeMounts:
+            - { name: credential, mountPath: /etc/fenceline/agent }
+        # A machine that has its credential asks nobody, so it starts during an outage too.
+        - name: enrol
+          image: {{ include "fenceline.image" . }}
+          command: [tini, --, /opt/fenceline/bin/fenceline]
+          args:
+            [credential, join, /run/identity/token, --out, /etc/fenceline/agent, --authority, /run/identity/authority.pem,
+             --nodes, {{ include "fenceline.nodes" . }}{{ with $enrol.feeders }}, --feeders, {{ join "," . | quote }}{{ end }}]
+          securityContext:
+            runAsUser: 7400
+            runAsGroup: 7400
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: credential, mountPath: /etc/fenceline/agent }
+            - { name: identity, mountPath: /run/identity, readOnly: true }
+        {{- end }}
       containers:
         - name: agent
-          image: fenceline:0.5.0
+          image: {{ include "fenceline.image" . }}
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args:
             [agent, --standby, --drain-on-stop, --config, /etc/fenceline/agent/agent.json, --ready-file, /run/probe/ready,
@@ -47,10 +78,8 @@ spec:
             runAsGroup: 7400
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
-          # No CPU limit, since throttling would delay every receipt. The table's pages count as
-          # this container's memory: 1.25 bytes a grant, so this request suits 700 million.
           resources:
-            requests: { cpu: 500m, memory: 1Gi }
+            requests: {{ toJson .Values.agents.requests }}
           volumeMounts:
             - { name: shared, mountPath: /run/fenceline }
             - { name: evidence, mountPath: /var/lib/fenceline-agent }
@@ -65,4 +94,25 @@ spec:
           hostPath: { path: /var/lib/fenceline-agent, type: DirectoryOrCreate }
         # Each machine has a credential of its own, so that none can report for another.
         - name: credential
-          hostPath: { path: /etc/fenceline/agent, type: Directory }
+          hostPath: { path: /etc/fenceline/agent, type: {{ if $enrol.authority }}DirectoryOrCreate{{ else }}Directory{{ end }} }
+{{- if $enrol.authority }}
+        - name: identity
+          projected:
+            sources:
+              - serviceAccountToken: { path: token, audience: {{ quote $enrol.audience }}, expirationSeconds: 600 }
+              - configMap: { name: fenceline-authority }
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: fenceline-agent
+automountServiceAccountToken: false
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: fenceline-authority
+data:
+  authority.pem: {{ quote $enrol.authority }}
+{{- end }}
+{{- end }}

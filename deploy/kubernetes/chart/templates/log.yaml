@@ -1,3 +1,4 @@
+{{- if .Values.log.enabled }}
 # Five log nodes in three zones, so that any one zone can be lost. docs/deployment.md has the steps.
 # Each zone is a site, which a node learns from the node.json that it is sent once its pod is placed.
 # They meet the Pod Security level "restricted".
@@ -42,7 +43,7 @@ spec:
       initContainers:
         # A Secret would be mounted by every replica, and give each machine all the nodes' keys.
         - name: files
-          image: fenceline:0.5.0
+          image: {{ include "fenceline.image" . }}
           command: [tini, --]
           args: [sh, -c, "until test -f /var/lib/fenceline-log/installed; do sleep 1; done"]
           securityContext:
@@ -52,13 +53,13 @@ spec:
             - { name: data, mountPath: /var/lib/fenceline-log }
       containers:
         - name: log
-          image: fenceline:0.5.0
+          image: {{ include "fenceline.image" . }}
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args: [log, --config, /var/lib/fenceline-log/node.json]
           env:
             # A pod that is replaced has a new address.
             - name: FENCELINE_JAVA_OPTS
-              value: -Xmx4g -Dsun.net.inetaddr.ttl=2 -Dsun.net.inetaddr.negative.ttl=1
+              value: -Xmx{{ .Values.log.heap }} -Dsun.net.inetaddr.ttl=2 -Dsun.net.inetaddr.negative.ttl=1
           ports:
             - { name: peers, containerPort: 7401 }
             - { name: agents, containerPort: 7402 }
@@ -77,20 +78,20 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
-          # No CPU limit, since throttling would delay every receipt. This suits 100 million grants.
-          # For a billion, request 8 cores and 32Gi, most of which caches their 51 GB of rows.
           resources:
-            requests: { cpu: "4", memory: 8Gi }
+            requests: {{ toJson .Values.log.requests }}
           volumeMounts:
             - { name: data, mountPath: /var/lib/fenceline-log }
   volumeClaimTemplates:
-    # The storage class needs SSDs, and volumeBindingMode: WaitForFirstConsumer.
     - metadata:
         name: data
       spec:
         accessModes: [ReadWriteOnce]
+        {{- with .Values.log.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
         resources:
-          requests: { storage: 200Gi }
+          requests: { storage: {{ quote .Values.log.storage }} }
 ---
 apiVersion: v1
 kind: Service
@@ -114,3 +115,4 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: { app: fenceline-log }
+{{- end }}

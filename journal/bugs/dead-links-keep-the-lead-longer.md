@@ -27,3 +27,6 @@ A network that is slow everywhere thus gets about as few trials as before.
 
 `ServiceJudgeTest.aBacklogThatVariesGivesSuchALeaderNoMoreTime` and `norDoesAFirstTrialThatEndsBeforeTheWaitIsLongEnough` failed before the fix.
 `onlyTrialsThatCarryTheBacklogCanWin` keeps the leader of a network that loses every large packet.
+
+Three nodes on three saturated cores gave their verdicts after 0.7, 1.6 and 0.8 s before the fix, and after 0.7, 0.8 and 1.4 s with it. That shows no gain. Trials are probably slow there, and a slow trial
+rightly needs a longer wait to win.

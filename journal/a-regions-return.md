@@ -27,7 +27,7 @@ has no wait of seconds in it, and **no rationing was built.** Tables and retaine
 | The busiest threads, 12 s after the return | Not measured | The returning nodes' loops, at 57%. The leader's ran for 24% of the time |
 
 - **The refusals were a bug.** Grants wait behind revokes, and had filled the client's 60,000 calls. [Revokes now have room of their own](after-an-election.md#the-client).
-- **One client cannot carry the peak once an acceptance takes 200 ms.** Its window holds 2,048 revokes or 512 grants, and the second run's commits alone took 140 to 270 ms. That explains the starved grants. It also fits the
+- **One client cannot carry the peak once an acceptance takes about 90 ms, nor its revokes alone at 200.** Its window holds 2,048 revokes or 512 grants, and the second run's commits alone took 140 to 270 ms. That explains the starved grants. It also fits the
   first run, whose growing delay implies about 4,500 revokes a second, beside ten idle cores, but that run kept no traces. Even when all is quiet, a client in the lost region needs about 400 of its 512 places, by arithmetic.
 
 ## What to try next

@@ -43,3 +43,8 @@ at random, and so a fifth of them through the stopped one. The Java client goes 
 
 So the simulator meets the target without feeders, and `FailuresInAStormTest` holds it to that. **With feeders it is missed,** because nothing that is measured moves a feeder.
 That stays, since each move makes all of a feeder's hosts start over.
+
+## What is left
+**None of these changes has been timed at the peak,** so the targets of 350 and 250 ms are not shown to be met. If the slowest revokes are still accepted ones, look at their `receipts` line. It is sent after a
+window of revokes, goes to a worker to read two receipts, and only after the seal asks the majority to confirm its token. The last two could overlap. The rehearsal does not run that line, and has no host either. A log of
+class loads showed both being linked after an election, though on cores too slow for the rehearsal to have ended.

@@ -43,6 +43,9 @@ public final class BundleCommand extends ClientCommand {
   /** A node with a heap of 1 GiB can make a part of this many, even if they came one by one. */
   private static final int PART_REVOKES = 50_000;
 
+  /** Busy nodes need far longer for a large one than for any other request. */
+  private static final int MAKING_SECONDS = 300;
+
   private record Saved(String file, long bytes, @Nullable Integer parts, BundleSummary summary) {}
 
   @Parameters(paramLabel = "FILE", description = "A new file, such as breach.bundle.")
@@ -71,6 +74,10 @@ public final class BundleCommand extends ClientCommand {
   @Mixin final WitnessOption witnesses = new WitnessOption();
 
   private int partRevokes = PART_REVOKES;
+
+  BundleCommand() {
+    timeoutSeconds = MAKING_SECONDS;
+  }
 
   @Override
   protected Exit run() throws IOException {

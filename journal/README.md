@@ -67,6 +67,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 
 - [confined-tokens](confined-tokens.md): Whatever one class does not name is closed to a token that is confined to some apps.
 - [stream-of-changes](stream-of-changes.md): Readers poll with a cursor, and share one beat and the same decoded blocks.
+- [signing-in](signing-in.md): An issuer's token is exchanged once for the cluster's own, so no other request involves the issuer.
 - [shared-signals](shared-signals.md): The log is each outside receiver's queue, and a hold has an event type of its own.
 - [noticing-a-restore](noticing-a-restore.md): The log keeps a mark for each store, by which its purger tells that it was restored.
 - [records-of-erasure](records-of-erasure.md): A store's row keeps its owner's statements, and only a proven report becomes a leaf.

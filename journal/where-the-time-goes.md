@@ -7,6 +7,7 @@ benchmark than of the log.
 1. With 2,000 hosts at the peak, which phase takes the time, how long is the tail among hosts, and are the machines busy or waiting?
 2. What gives way first at 10,000 hosts?
 3. After the fleet tier and the loop have changed, how do they compare with the earlier code and with the floor, in turns?
+4. Now that feeders merge reports and renewals, do 10,000 hosts hold their leases, does the log's work still follow the hosts, and what is the next limit?
 
 ## Method
 56 virtual machines, about 2 ms apart: a revoker and five log nodes of eight cores, ten machines of four cores with two feeders each, and forty

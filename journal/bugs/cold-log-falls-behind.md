@@ -71,7 +71,7 @@ So the old code collapses too, when it is starved enough.
 
 ## The whole check
 It passed ten runs in a row, on ten cores that builds and other tests shared, at loads of 72 to 186. They answered 8, 11, 7, 19, 3, 60, 34, 53, 23 and 59 dated grants. In the first five, my own builds were on those cores, and
-revokes still took 0.5 to 1.6 s in the tenth second.
+revokes still took 0.5 to 1.6 s in the tenth second. Three more runs on later commits passed too, one of them with the priority denied.
 
 **It still needs cores.** Two runs on other branches failed at a load of about 150, with no unsafe outcome and too little for the judge to observe. I read one's logs. Calls waited under 1.5 s for the leader, and it went on accepting, yet 4,282 attempts
 timed out. So the time went before the log, in the API's loops or in the recorder, and I do not know which. The API still shakes hands with callers who have hung up, and reads their requests. That is the next thing to try.

@@ -39,11 +39,12 @@ close therefore goes to every app that she has ever granted.
 Older events get the kind `unattributed`, with no names. Sending the patient to every app would leak her, and sending
 nothing would lose a revoke in silence. A `revoke` without its patient would read as that of the whole app.
 
-## What is not measured
+## What it costs
 
-`WatchFaultsIT` has a thousand readers miss nothing through three changes of leader. Their lag at the peak, and what they
-cost receipts, have not been timed on a quiet machine. The Java client sends them all to the leader, and sending them to
-followers is the first thing to try if receipts suffer. An app's reader that is far behind reads every position, since
+`WatchFaultsIT` has a thousand readers miss nothing through three changes of leader. In one quiet run at eafa5968, `bench size` had
+1,000 readers beside the peak. Their lag was 417 ms at p99, and 570 for readers of all apps. The log took 8.5 cores for 7.2, and
+receipts went from 19 / 174 ms to 29 / 209, which misses the target of a tenth. The Java client sends them all to the leader, and sending them to
+followers is the first thing to try. An app's reader that is far behind reads every position, since
 the search index does not file whole patients by app.
 
 ## Smaller choices

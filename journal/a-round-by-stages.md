@@ -53,6 +53,31 @@ I had expected page faults and the reach of the TLB to matter most. The faults f
 On a crowded machine huge pages do pay. Followers of one cluster do the same work at the same moments, so they can be compared where runs cannot. One with `-XX:+UseTransparentHugePages`, which under ZGC covers only
 its 35 MB of compiled code, used 14, 14 and 18% less CPU than its neighbour in three samples of one run, and 3% less in an earlier one. G1 on huge pages did about as well. The usual inlining showed no gain in five minutes.
 
+## Compiling sooner
+A second quiet run, on a later build with a cheaper agent, had one run of each.
+
+| | as it was | a tenth of every threshold | and six compilers |
+| --- | --- | --- | --- |
+| 200 agents; the log's cores | 15.1 / 24.9; 4.3 | 11.8 / 22.9; 3.7 | 12.3 / 21.8; 3.6 |
+| The same at 10 revokes a second | 20.0 / 30.1; 1.8 | 18.1 / 27.4; 1.6 | |
+| A lone revoke | 5.2 / 8.9, in the first run | 5.5 / 9.1 | |
+
+So the thresholds are the whole gain, and it is one of the first minutes: a node gets there by itself after 80 s. A lone revoke's warm-up of 30,000 calls needs none.
+Lowering every threshold also cost a start about a tenth more CPU, beside unchanged nodes of the same cluster. **So only the optimising compiler's are lowered.** The quick one's have long been passed after 20 s of a storm.
+That exact setting has not run on a quiet machine.
+
+I expected it to harm a starved start, and it helped. Three cold nodes shared four crowded cores with their load of 500 revokes a second, for 12 s, in turns.
+
+| | acceptance, p50 / p99 in ms | complete receipts, p50 |
+| --- | --- | --- |
+| As it was | 1,464 / 3,766; 2,069 / 5,264; 1,812 / 5,780 | 4,991; 5,746; 5,566 |
+| The optimising compiler's thresholds at a tenth | 182 / 1,003; 123 / 658; 414 / 1,296 | 4,230; 2,330; 1,504 |
+
+My guess is that a long queue at that compiler makes the JVM leave the profiling out of other code. I did not check.
+
+**The quiet fleet's 18 to 20 ms are mostly the hosts'.** The revoke is applied after 2.7 to 3.7 ms, and the followers' sends take 3 ms, against 2 in the storm. The last agent has its feed 8.6 ms after the first, against 3.4.
+The agents' JVM kept its usual thresholds, and has seen only 300 rounds by then. Whether that or cold caches is the cause is open.
+
 ## The peak
 A profile of three nodes at 3,000 revokes, 900 grants and 900 ends a second was as flat. Reading rows took 12% of a follower, applying 11%, the history 8%, RocksDB's background work 8% and the log's disk 12%.
 One thing was plainly wasteful. **Each single grant had an entry of its own, and also cut the revokes around it into separate entries,** since requests kept their order.
@@ -60,6 +85,10 @@ One thing was plainly wasteful. **Each single grant had an entry of its own, and
 Now a beat's grants share entries, and revokes pass the grants of other patients. Each grant is applied by the code that applies a lone one, with its own key and answer. A request cannot see the rows that its own entry has written,
 so a patient's second grant goes into a second entry. My first version flushed everything instead, and a profile showed that it shared little, since a patient's grants come together.
 A grant's key is also read once, ahead of its turn, where it was read again on the core.
+
+**It has shown no gain in CPU.** With 200 agents at the peak on the quiet machine, the first version took 20.0 / 32 ms on 7.9 cores, and no sharing took 18.6 / 32 on 7.6, in one run each. Packets fell from 94,000 to 87,000 a second.
+The final version has not been timed. In a test, 30 grants of ten patients take three entries, where they took 30. I expect it to save about a tenth, and it should be taken out if a timing shows nothing.
+At 7.6 cores for 16,000 operations a second, the log is far from the target of 4.
 
 I chose that over merging the grants into one batch. A batch fails whole, so one patient at a limit would have refused the others.
 

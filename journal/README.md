@@ -139,6 +139,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [kernel-resets](kernel-resets.md): The kernel resets a stuck sender's sockets with no help from the JVM or the watchdog.
 - [recalled-hosts](recalled-hosts.md): Its components stay in the registry for the next agent, and no receipt waits for them.
 - [agent-cost](agent-cost.md): An agent pays for each wake-up, and half of them went on its guards' leases.
+- [cheaper-agent](cheaper-agent.md): An agent pays for cold caches, uncompiled code and its copy on disk, and already sends one packet a round.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
 - [guard-lanes](guard-lanes.md): A busy guard gave its threads their own locks, timers and slot entries. That was removed.
 - [rolled-back-slots](rolled-back-slots.md): Every effect is counted in the kernel, which closed an early receipt at a measured price.

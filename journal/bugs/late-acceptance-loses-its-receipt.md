@@ -16,7 +16,7 @@ Three nodes, two feeders, the hosts and the Java client shared three cores of a 
 | The same, twice | stopped for up to 7 s | none of 80,000 | 0.27 s; 4.7 s |
 
 So the failures followed **the log's lack of CPU,** and began before any host was slow. On one machine, saturated hosts take the log's cores. Stopped hosts cost nothing of the kind:
-the leader's core spent 68 µs on a revoke with them, and 86 without.
+the leader's core spent 68 µs on a revoke with them, and 86 just before, when its code was less warm.
 
 ## Causes
 1. **The client refused them unsent,** at its limit of 60,000 that await acceptance. That is right, but it said only "this client has 65138 revokes open".

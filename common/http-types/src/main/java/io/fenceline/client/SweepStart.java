@@ -9,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  * @param completeThrough every receipt up to this id is complete
  * @param mark the last that came with a statement of this generation
  */
-public record SweepStart(int generation, long completeThrough, int eraseWithinSeconds, @Nullable String mark) {}
+public record SweepStart(
+    int generation, long completeThrough, int eraseWithinSeconds, @Nullable String mark) {}

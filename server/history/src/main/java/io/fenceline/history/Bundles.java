@@ -42,7 +42,8 @@ record Bundles(HistoryView view) {
         new Bundle.Header(
             Bundle.formatOf(manifest, evidence, false),
             manifest,
-            receipts.inclusion(signed.unverified(), subtrees, logged.leaf(), Leaves.manifest(manifest)),
+            receipts.inclusion(
+                signed.unverified(), subtrees, logged.leaf(), Leaves.manifest(manifest)),
             signed.checkpoint(),
             signed.endorsement(),
             null,

@@ -1,6 +1,5 @@
 package io.fenceline.history;
 
-import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceline.protocol.pb.Progress;
@@ -22,6 +21,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Derives receipts and proofs from a revoke, its seal and its registry version. */
@@ -133,7 +133,7 @@ record ReceiptBuilder(HistoryView view) {
             registry.roster().declared(),
             inclusion(at, tree, chunk.leaf(position), Leaves.revoke(revoke, salt)),
             inclusion(
-at, tree, registry.leaf(), Leaves.registry(registry.version(), registry.roster())),
+                at, tree, registry.leaf(), Leaves.registry(registry.version(), registry.roster())),
             inclusion(at, tree, stored.leaf(), Leaves.seal(seal)),
             signed.checkpoint(),
             signed.endorsement());

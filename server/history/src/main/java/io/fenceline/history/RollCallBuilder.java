@@ -1,19 +1,19 @@
 package io.fenceline.history;
 
-import java.util.function.Supplier;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Leaves;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.RollCall;
-import io.fenceline.receipt.Signer;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Derives a receipt's roll call, and its proof, from the stored statement. */
 record RollCallBuilder(HistoryView view) {
 
   Optional<RollCall> of(long position, Supplier<Checkpoint.Signed> signed) {
     return view.chunk(position)
-        .flatMap(chunk -> stored(position).map(c -> proven(chunk.revoke(position), c, signed.get())));
+        .flatMap(
+            chunk -> stored(position).map(c -> proven(chunk.revoke(position), c, signed.get())));
   }
 
   /** A roll call is in the era in which it was made: its revoke's, or seldom the next. */

@@ -151,7 +151,8 @@ public final class TestPostgres implements AutoCloseable {
 
   /** Copies this server's files, and starts a server on them as if on an image of its disk. */
   public TestPostgres backup() throws Exception {
-    return new TestPostgres(programs, "pg_basebackup", "-h", "127.0.0.1", "-p", "" + port, "-c", "fast", "-N");
+    return new TestPostgres(
+        programs, "pg_basebackup", "-h", "127.0.0.1", "-p", "" + port, "-c", "fast", "-N");
   }
 
   /** Copies this server to a new one that follows it, and that its commits then wait for. */

@@ -121,6 +121,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [feed-roofline](feed-roofline.md): A single revoke is near its floor and a burst is not, and what each mechanism of the feed gains by itself.
 - [feeders](feeders.md): A feeder multiplexes a hundred hosts over one connection, and holds no state.
 - [summaries](summaries.md): A node answers for each feeder's hosts with one summary, and backups feed only the hosts that the leader names.
+- [merging-feeders](merging-feeders.md): A node hands its hosts over to their feeder, feeds them as one, and reads one summary.
 - [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
 - [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one. Feeders replaced the relays.
 - [election-bursts](election-bursts.md): Agents stay with their node through an election.

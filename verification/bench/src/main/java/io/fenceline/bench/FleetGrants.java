@@ -1,5 +1,7 @@
 package io.fenceline.bench;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
@@ -40,18 +42,31 @@ final class FleetGrants {
     }
     Population population = plan.population();
     LongAdder answered = new LongAdder();
+    Multiset<String> failures = ConcurrentHashMultiset.create();
     plan.sleepUntil(0);
     OpenLoop loop = new OpenLoop(perSecond);
     for (int n = 0; n < count; n++) {
       loop.await(n);
       Grant grant = new Grant(population.grant((long) plan.grants + n), 0).until(endOf(plan, n));
-      var _ = client.grant(grant).thenRun(answered::increment);
+      var _ =
+          client
+              .grant(grant)
+              .whenComplete((_, failure) -> {
+                if (failure == null) {
+                  answered.increment();
+                } else {
+                  failures.add(String.valueOf(failure.getMessage()).replaceAll("[0-9]+", "N"));
+                }
+              });
     }
     plan.sleepUntil(plan.millis() + GRACE_MILLIS);
-    while (answered.sum() < count && plan.nowMillis() < plan.millis() + Schedule.DRAIN.toMillis()) {
+    while (answered.sum() + failures.size() < count && plan.nowMillis() < plan.millis() + Schedule.DRAIN.toMillis()) {
       Thread.sleep(50);
     }
     long unanswered = count - answered.sum();
+    if (unanswered > 0) {
+      System.err.println(unanswered + " new grants were not made: " + failures);
+    }
     return unanswered > 0 ? unanswered : inWrongState(plan, client, count);
   }
 

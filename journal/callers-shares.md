@@ -59,5 +59,12 @@ answer afterwards, against the same bounds, and also requires that a newcomer is
 `AdmissionTest` makes its old checks through the new accounts. `RefusalTest` expected every grant to be refused while revokes queue, and now expects that of the 65th. `LimitsIT` reached the million apps with one
 token, and now needs about 45. It was not run before the change landed, and failed until it was rewritten.
 
+## The testers' scripts, run again
+Each ran once on four cores of a crowded machine, after connections were shared. The scripts for the revoker, the summaries, the full disk, the slow host, the five faults of networks and open files, the patient's holds, the test kit and the
+row type all held. The slowest grant beside 20,000 open revokes took 0.38 s, and a proof beside 48 summaries 0.18 s. The script for apps held in a copy whose load accepts 429. The agents' soak was not run.
+
+Two passes hide something. With 1,024 open files no node stopped, but 751 of 900 hosts had no lease. The script for long scopes first did not run, since its load was too slow here, and it ran with the ends 270 s ahead. No node
+exited, but acceptance once paused for 7 s, and a healthy component was refused for 0.75 s. That breaks the promise that 300,000 ends cost no lease, unless the starved cores caused it, which only a quiet machine can tell.
+
 ## What to do next
 Run `BusyCallersIT` with `ROUNDS=300` on a quiet machine, with the callers on other cores, to learn where a modest caller waits.

@@ -53,6 +53,8 @@ The simulator found each new planted bug: a stale list at seed 192, a lost excep
 
 One seed of `SimulatorTest` failed once the timing had changed, with no fault of the feeder's. An agent that restarted was five revokes behind a feed of four, got a whole table that lifted a hold,
 and [waited out its leases](bugs/lift-overtakes-hold.md), as it must. The judge now excuses that host for 3 s after that one refusal.
+Two reviewers, both models, found the first version too lenient: it took the agent's word, and each later part of a table renewed the excuse. It now counts only
+the first refusal since a lease, and only if the committed requests show that a hold was closed between the two tables.
 
 ## The upgrade
 Five nodes, three feeders, 24 agents and 48 guards of 04dc6709 served 20 revokes a second. The feeders were stopped, and two new ones and one old one took their places. Then the nodes were replaced one by one.

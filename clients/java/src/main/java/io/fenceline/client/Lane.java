@@ -35,8 +35,9 @@ final class Lane {
    *
    * @param silenceMillis how long a node may leave a probe unanswered before its calls move
    * @param window the most requests, other than waits, that one node may have unanswered
-   * @param capacity the most calls that may be open; revokes are taken up to twice as many
-   * @param capacityBytes the most that their bodies may take together
+   * @param capacity the most calls that may be open
+   * @param capacityBytes the most that their bodies may take together. Revokes are taken up to
+   *     twice both.
    */
   record Limits(long silenceMillis, int window, int capacity, long capacityBytes) {}
 
@@ -127,8 +128,9 @@ final class Lane {
 
   void submit(Call call, Route route) {
     // Revokes go first, so in an overload the others pile up, and must not shut them out.
-    int most = call.isUrgent() ? 2 * limits.capacity() : limits.capacity();
-    if (open.size() >= most || openBytes.get() >= limits.capacityBytes()) {
+    long times = call.isUrgent() ? 2 : 1;
+    if (open.size() >= times * limits.capacity()
+        || openBytes.get() >= times * limits.capacityBytes()) {
       String why =
           "this client has %d calls open, of %d bytes".formatted(open.size(), openBytes.get());
       call.fail(OVERLOADED.retryAfter(100, why));

@@ -16,5 +16,8 @@ class NewestServerSchemaIT {
   class Migrations extends MigrationsIT {}
 
   @Nested
+  class RowTypes extends RowTypesIT {}
+
+  @Nested
   class SetUp extends SetUpIT {}
 }

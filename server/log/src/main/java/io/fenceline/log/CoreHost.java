@@ -12,6 +12,8 @@ import io.fenceline.history.History;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.StatusReport;
+import io.fenceline.log.ledger.Requests;
+import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
@@ -133,9 +135,18 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     setting.complete(ready);
   }
 
-  /** Has the core's thread serve a user's call of so many bytes. False if too much is waiting. */
+  /** As below, for other work of a user's, of so many bytes. */
   boolean offer(Consumer<Core> task, Runnable turnAway, int bytes) {
-    return thread.offerCall(() -> task.accept(core()), turnAway, bytes);
+    return thread.offerCall(() -> task.accept(core()), turnAway, bytes, false);
+  }
+
+  /** Has the core's thread serve a user's call. False if too much is waiting. */
+  boolean offer(Consumer<Core> task, Runnable turnAway, Call call) {
+    return thread.offerCall(
+        () -> task.accept(core()),
+        turnAway,
+        call.getSerializedSize(),
+        Requests.isFed(call.getRequest()));
   }
 
   <T> CompletableFuture<T> ask(Function<Core, T> question) {
@@ -351,7 +362,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
         offer(
             running -> running.received(node, message),
             () -> core().turnAway(node, message.getCall()),
-            bytes.length);
+            message.getCall());
       } else if (setting.isDone()) {
         thread.offer(() -> core().received(node, message), bytes.length);
       }

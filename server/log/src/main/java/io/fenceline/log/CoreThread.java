@@ -15,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -65,6 +66,7 @@ final class CoreThread implements Executor, AutoCloseable {
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> calls = new LinkedBlockingQueue<>();
+  private final AtomicInteger urgentCalls = new AtomicInteger();
   private final AtomicLong taskBytes = new AtomicLong();
   private final AtomicLong callBytes = new AtomicLong();
   private final AtomicBoolean callsHaveTurn = new AtomicBoolean();
@@ -173,15 +175,22 @@ final class CoreThread implements Executor, AutoCloseable {
    * As {@link #offer}, for a caller's request, which other tasks may overtake.
    *
    * @param turnAway runs instead, if the call has grown stale in a backlog
+   * @param urgent whether only other urgent calls count as its backlog
    */
-  boolean offerCall(Runnable call, Runnable turnAway, int bytes) {
+  boolean offerCall(Runnable call, Runnable turnAway, int bytes, boolean urgent) {
     long sinceNanos = System.nanoTime();
     Runnable either =
         () -> {
+          int backlog = urgent ? urgentCalls.decrementAndGet() : calls.size();
           boolean stale = System.nanoTime() - sinceNanos > STALE_NANOS;
-          (stale && calls.size() >= BACKLOG_CALLS ? turnAway : call).run();
+          (stale && backlog >= BACKLOG_CALLS ? turnAway : call).run();
         };
-    boolean taken = admit(callBytes, either, bytes, calls::add);
+    Executor queue =
+        admitted -> {
+          urgentCalls.addAndGet(urgent ? 1 : 0);
+          calls.add(admitted);
+        };
+    boolean taken = admit(callBytes, either, bytes, queue);
     queueCallsTurn();
     return taken;
   }

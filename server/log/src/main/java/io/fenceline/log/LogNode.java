@@ -375,7 +375,7 @@ public final class LogNode implements Service, AutoCloseable {
                       Rejection.Kind.KIND_OVERLOADED, "too many requests are waiting");
           reply.complete(Reply.newBuilder().setRejection(why).build());
         };
-    if (!host.offer(core -> core.call(call, reply::complete), turnAway, call.getSerializedSize())) {
+    if (!host.offer(core -> core.call(call, reply::complete), turnAway, call)) {
       turnAway.run();
     }
     return reply;

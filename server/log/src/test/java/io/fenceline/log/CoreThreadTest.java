@@ -59,13 +59,13 @@ class CoreThreadTest {
       int third = (int) (CoreThread.OFFERED_BYTES / 3);
       assertThat(
               IntStream.range(0, 3)
-                  .mapToObj(_ -> thread.offerCall(() -> {}, () -> {}, third))
+                  .mapToObj(_ -> thread.offerCall(() -> {}, () -> {}, third, false))
                   .toList())
           .containsExactly(true, true, false);
       assertThat(thread.offer(() -> {}, third)).as("other nodes' messages count apart").isTrue();
 
       thread.start();
-      await().until(() -> thread.offerCall(() -> {}, () -> {}, 2 * third));
+      await().until(() -> thread.offerCall(() -> {}, () -> {}, 2 * third, false));
     }
   }
 
@@ -101,7 +101,7 @@ class CoreThreadTest {
       });
 
       assertThat(fatal.join()).hasMessage("impossible");
-      assertThat(thread.offerCall(() -> {}, () -> {}, 0)).isFalse();
+      assertThat(thread.offerCall(() -> {}, () -> {}, 0, false)).isFalse();
     }
   }
 
@@ -153,13 +153,28 @@ class CoreThreadTest {
   }
 
   @Test
+  void aBacklogOfGrantsTurnsNoRevokeAway() {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      CompletableFuture<String> revoke = new CompletableFuture<>();
+      thread.offerCall(() -> revoke.complete("served"), () -> revoke.complete("refused"), 0, true);
+      for (int grant = 0; grant < 2 * CoreThread.BACKLOG_CALLS; grant++) {
+        thread.offerCall(() -> {}, () -> {}, 0, false);
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(CoreThread.STALE_NANOS).plusMillis(1));
+      thread.start();
+
+      assertThat(revoke.join()).isEqualTo("served");
+    }
+  }
+
+  @Test
   void staleCallsAreTurnedAwayUntilTheBacklogIsShort() {
     try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
       List<Integer> served = new CopyOnWriteArrayList<>();
       List<Integer> refused = new CopyOnWriteArrayList<>();
       List<Integer> callers = IntStream.range(0, CoreThread.BACKLOG_CALLS + 50).boxed().toList();
       for (int caller : callers) {
-        thread.offerCall(() -> served.add(caller), () -> refused.add(caller), 0);
+        thread.offerCall(() -> served.add(caller), () -> refused.add(caller), 0, false);
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(CoreThread.STALE_NANOS).plusMillis(1));
       thread.start();
@@ -230,7 +245,8 @@ class CoreThreadTest {
               served.add(caller);
             },
             () -> {},
-            0);
+            0,
+            false);
       }
       CompletableFuture<Integer> servedBeforeRenewal = thread.submit(served::size);
       thread.start();

@@ -60,7 +60,8 @@ final class FleetGrants {
               });
     }
     plan.sleepUntil(plan.millis() + GRACE_MILLIS);
-    while (answered.sum() + failures.size() < count && plan.nowMillis() < plan.millis() + Schedule.DRAIN.toMillis()) {
+    while (answered.sum() + failures.size() < count
+        && plan.nowMillis() < plan.millis() + Schedule.DRAIN.toMillis()) {
       Thread.sleep(50);
     }
     long unanswered = count - answered.sum();

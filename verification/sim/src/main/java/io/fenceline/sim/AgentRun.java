@@ -34,6 +34,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
   final Host host;
   final Program program;
   private final Timeline time;
+  private final Truth truth;
   private final TableFile file;
   private final TableWriter table;
   final AgentCore core;
@@ -46,6 +47,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
   AgentRun(Host host, World world) {
     this.host = host;
     time = world.time;
+    truth = world.truth;
     program = new Program(host + "'s agent", host.machine, time);
     try {
       table = openTable();
@@ -211,12 +213,21 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
     return core.hello();
   }
 
+  private static boolean refusesALift(AgentCore agent) {
+    return agent.status().trouble().contains("lifts a hold");
+  }
+
   @Override
   public void received(int parent, ToAgent message, BooleanSupplier wanted) {
     input(running -> {
       if (wanted.getAsBoolean()) {
+        boolean hadRefused = refusesALift(running);
+        long before = running.status().position();
         running.received(parent, message);
-        if (message.hasTablePart() && running.status().trouble().contains("lifts a hold")) {
+        if (message.hasTablePart()
+            && !hadRefused
+            && refusesALift(running)
+            && truth.closedAHoldBetween(before, message.getTablePart().getPosition())) {
           // It asks again 2 s after it has hung up, and then needs a lease.
           host.awaitsTableUntilNanos = time.now() + 3 * Timeline.SECONDS;
         }

@@ -121,6 +121,15 @@ final class Truth {
     return granted.contains(new Epoch(grant, epoch));
   }
 
+  /** Whether a hold that was open at one position is closed at a later one. */
+  boolean closedAHoldBetween(long before, long after) {
+    return holds.values().stream()
+        .anyMatch(hold ->
+            hold.placed.position() <= before
+                && before < hold.closedPosition
+                && hold.closedPosition <= after);
+  }
+
   /** Every hold that has covered the grant, open or not. */
   Stream<Hold> holdsOf(Target grant) {
     return holds.values().stream().filter(hold -> hold.placed.covers(grant));

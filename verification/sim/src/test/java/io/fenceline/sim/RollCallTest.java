@@ -24,7 +24,7 @@ class RollCallTest {
     Machine leader = world.consensus.leadingNode().machine;
     List<Machine> nodes = world.logMachines();
     world.network.disturb(
-        (from, to) -> from.equals(leader) && nodes.contains(to), 220 * MILLIS, 9 * SECONDS);
+        (from, to) -> from.equals(leader) && nodes.contains(to), 250 * MILLIS, 9 * SECONDS);
     time.pass(SECONDS);
 
     // Its agent has scanned for the revoke by then, and its component has not answered.

@@ -62,7 +62,9 @@ class WideStormTest {
     AtomicBoolean moved = new AtomicBoolean(true);
     world.onSent = (_, message) -> moved.compareAndSet(false, message.hasRoster());
     while (moved.getAndSet(false)) {
-      assertThat(time.now()).as("the time of the last move").isLessThan(8 * SECONDS);
+      assertThat(time.now())
+          .as("the time of the last move")
+          .isLessThan((HOSTS > 1_000 ? 8 : 6) * SECONDS);
       time.pass(SECONDS);
     }
   }

@@ -192,15 +192,15 @@ public final class Stores {
               + completeThrough
               + "; begin the sweep once they are complete");
     }
+    String mark = request.getMark().isEmpty() ? row.getMark() : request.getMark();
     if (statement.getThrough() >= row.getLatest().getThrough()) {
-      row.setLatest(statement)
-          .setMark(request.getMark().isEmpty() ? row.getMark() : request.getMark());
+      row.setLatest(statement).setMark(mark);
     }
     int kept = row.getCleanCount();
     if (statement.getKept() == 0
         && statement.getExceptions().isEmpty()
         && (kept == 0 || statement.getThrough() > row.getClean(kept - 1).getThrough())) {
-      row.addClean(statement);
+      row.addClean(statement).setMark(mark);
       thin(row, nowMicros);
     }
     return row;

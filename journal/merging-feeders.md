@@ -66,3 +66,8 @@ Once, my script stopped nodes on a timer before their predecessors were back, lo
 2. **Move a feeder without its hosts starting over.** It is not built. It is also why a cold start takes over 4 s to settle: feeders move to their nodes, and their hosts leave and return.
 3. Renewals are the largest cost that is left for each host, at every node. Only an entry that names a list, and not its hosts, would end that.
 4. `Forwarder` keeps a `Tally` for each feeder of 0.5.1. That can go once no such feeder must be served.
+
+## What a review left
+A model read the change and found no false receipt or wrong lease. Two of its points were not taken up. A node does not check each host's answer in a summary against its
+own position, which matters only for a faulty feeder, and feeders are trusted. And `Handover` does not pass on that its first host is silent, so one round may wait for a host
+that has just caught up. [The runs between machines](where-the-time-goes.md) came later.

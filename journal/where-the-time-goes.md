@@ -108,8 +108,56 @@ The floor took 342 / 593. Sharing the loop's time equally, reading feeders' link
 The commit still takes 176 ms. The five cores together use 4.2 CPUs, on 113,000 reports and 39,000 renewals a second, which is 28 µs for each if nothing else counted.
 I have no profile of them. The client's refusals would also explain the 9,638 revokes that once never completed on one machine, but that run has not been repeated.
 
+Those figures had a second cause, which was found later. A feeder then took 1,024 connections, and 10,000 hosts on 20 feeders need 1,500 each.
+
+## After feeders merge, with a cheaper agent (84a1f533)
+A further set of such machines ran this build, the floor and cfaf15eb in turns, three times. No receipt was missing or of the wrong size. The build also has
+shared entries for grants, the loop's priority and lower thresholds for the compiler, so **no change's gain is known by itself between machines.**
+
+| 2,000 hosts at the peak | first turn | second | third |
+| --- | --- | --- | --- |
+| **A complete receipt** | **151 / 971** | **99 / 216** | **119 / 270** |
+| The floor | 88 / 267 | 75 / 176 | 65 / 203 |
+| The earlier code | 221 / 693 | 161 / 716 | 131 / 343 |
+| Intake | 8 / 32 | 9 / 27 | 8 / 31 |
+| Commit | 8 / 34 | 7 / 17 | 8 / 31 |
+| Gathering, until half of the hosts had stopped | 69 / 134 | 55 / 108 | 59 / 116 |
+| Until 90% had | 102 / 192 | 79 / 161 | 84 / 171 |
+| Until the last one had | 144 / 4,395 | 89 / 514 | 92 / 238 |
+| **The long tail;** the earlier code's | **42;** 65 | **10;** 21 | **8;** 14 |
+| Seal | 6 / 22 | 4 / 10 | 5 / 14 |
+| Reply | 1 / 227 | 1 / 24 | 1 / 4 |
+| Times that a guard was stopped, with the warm-up; under the earlier code | 57; 1 | 0; 0 | 0; 0 |
+
+The median is now **1.3 to 1.8 times the floor's,** and the p99 1.2 to 3.6 times. The first turn's p99 was worse than the earlier code's. Its last hosts were on a
+machine that lost 62% of its time, and it was the first run on those machines.
+
+| Share of the machines' time | computing | kernel | on disk | stolen; at the worst | idle | cores; the earlier code's | packets a second; the earlier code's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Log nodes | 13 to 16% | 10 to 11% | 2% | 5 to 15%; 26% | 59 to 69% | 6.7 to 7.7; 8.4 to 9.2 | 52,000 to 60,000; 74,000 to 109,000 |
+| Feeders | 9 to 10% | 21 to 22% | 0 | 7 to 15%; 31% | 55 to 60% | 4.4 to 4.7; 4.3 to 4.7 | 410,000 to 430,000; 430,000 to 450,000 |
+| Hosts | 8 to 9% | 13 to 14% | 0 | 13 to 15%; 62% | 62 to 65% | 18 to 20; 24 | 300,000 to 330,000; the same |
+
+With 10,000 hosts, each machine of feeders ran four, and so did the floor's. It took 314 / 680.
+
+| 10,000 hosts at the peak | after 25 s of load | another run, after 65 s |
+| --- | --- | --- |
+| Acceptance | 61 / 283 | 19 / 49 |
+| **A complete receipt** | **676 / 3,020** | **612 / 1,909** |
+| Gathering until half, 90% and all of the hosts, at the medians with the warm-up | 310, 490, 1,979 | 335, 494, 804 |
+| The log's cores; the leader's loop ran for | 9.2; 67% | 8.1; 49% |
+| Reports; handshakes, each second | 25,000; 1,700 | 2,300; 7 |
+| Idle time of the feeders' machines; of the hosts' | 21%; 35% | 27%; 33% |
+| Times that a guard was stopped, over the whole run | 12,424 | 22,590 |
+| New grants that were not made | 57,397 of 135,000 | 40,134 of 255,000 |
+
+Once it has settled, the nodes read as few reports as with 2,000 hosts. But **it takes about 45 s to settle** when the peak meets a cold fleet. Until then there are up to
+20,000 handshakes a second at the nodes, as hosts leave feeders that are late. Guards were stopped in every 5 s of both runs, so not only then. The grants were
+refused truthfully in the second run: each had waited behind revokes until its end, 10 s later, had passed. The first run did not record why.
+
 ## What stands in the way
-1. **A node still works for each host.** A feeder passes on every report, so a node's core reads, stores and merges it. The floor's feeders merge, and its five nodes
-   use 0.3 cores at either size. This is the whole failure at 10,000 hosts, and it needs a new version of the link.
-2. **An agent costs five times the floor's host.** Its thread wakes 43 times a second, for 250 µs each time. That load is what gets the worst machines cut.
-3. **A round takes about twice as long as the floor's,** since each waits for nearly all hosts, and a revoke waits for the round before its own.
+1. **Hosts answer a late feeder by dialling the log.** At 10,000 hosts that makes more work when there is least room for it. Which of the agent's limits fires has
+   not been traced, nor why guards still stop afterwards. Half of the time of the worst hosts' machines was stolen, with 250 agents on each.
+2. **An agent costs four times the floor's host,** and a feeder nearly three times the floor's. Two thirds of a feeder's time is in the kernel, sending.
+3. **The log's cores no longer follow the hosts, but the requests.** A follower uses about one core for the peak's 16,000 operations a second, spread over applying,
+   rows and history, and no thread of it is busy for more than a fifth of the time.

@@ -16,5 +16,5 @@ Two things were wrong with the runner.
 I did not reproduce `RollCallIT`'s failure. It passed once on two cores at a load of 100, in 211 s.
 
 ## Fix
-Each job has its own session, and runs under a process that adopts what it detaches. `RollCallIT` has cores of its own, like the other tests that allow
-some work less than a second. `NewestServerIT` is three jobs, with the same twelve classes. No test's limit changed.
+Each job has its own session, and runs under a process that adopts what it detaches. The next full run, still on the old schedule, showed the true load: three jobs on four cores
+took 516, 547 and 453 s, at 1.1 to 1.5 cores each. So every test that runs the release's commands now has four cores of its own. `NewestServerIT` is three jobs, with the same twelve classes. No test's limit changed.

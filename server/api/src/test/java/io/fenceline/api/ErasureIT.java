@@ -261,6 +261,17 @@ class ErasureIT extends OnOwnNodes {
   }
 
   @Test
+  void aCleanStatementKeepsItsMarkEvenIfAnotherHasGoneFurther() throws Exception {
+    long first = revoke("ann", "B-1").id();
+    long second = revoke("bob", "B-2").id();
+    await(owner.state("lake", 0, second, new Leftovers(3, ""), "before the backup"));
+
+    await(owner.state("lake", 0, first, Leftovers.NONE, "after the backup"));
+
+    assertThat(await(owner.beginSweep("lake")).mark()).isEqualTo("after the backup");
+  }
+
+  @Test
   void aRestoreDuringASweepIsNotStated() throws Exception {
     revoke("ann", "B-1");
     Lake lake = new Lake();

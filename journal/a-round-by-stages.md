@@ -105,3 +105,7 @@ I chose that over merging the grants into one batch. A batch fails whole, so one
 | Slicing a heavy request | It is on none of these paths. It still holds the core for up to 150 ms. |
 
 Together they would take about a tenth off either case. What could take more is a cheaper agent, and feeding before the commit, which would hide 2 ms of each round.
+
+## Against the last release
+With the landed thresholds, three pairs of `fleet 200 3` gave medians of 13.2, 12.1 and 11.9 ms on 3.7 to 3.8 cores. 04dc6709 gave 13.5, 11.9 and 12.4 on 7.5 to 8.0.
+So the log's CPU has halved, and a receipt is no faster. Acceptance is slower, at 6.2 to 6.9 ms against 4.8 to 5.5.

@@ -48,3 +48,14 @@ That stays, since each move makes all of a feeder's hosts start over.
 **None of these changes has been timed at the peak,** so the targets of 350 and 250 ms are not shown to be met. If the slowest revokes are still accepted ones, look at their `receipts` line. It is sent after a
 window of revokes, goes to a worker to read two receipts, and only after the seal asks the majority to confirm its token. The last two could overlap. The rehearsal does not run that line, and has no host either. A log of
 class loads showed both being linked after an election, though on cores too slow for the rehearsal to have ended.
+
+## Timed afterwards
+Three whole runs of `box-leader-loss` at 6df8f453, on a quiet machine, beside the one run at 8e37fe18. None lost work or killed a component.
+
+| Milliseconds | before | after |
+| --- | --- | --- |
+| Paused: the slowest receipt | 497 | 422, 419, 451 |
+| Cannot be dialled: acceptance stalls | 2,016 | 783, 755, 743 |
+| Killed: the slowest receipt | 380 | 219, 283, 244 |
+
+After a pause the election itself comes at about 295 ms, and acceptance stalls for 360. So 350 for the slowest receipt needs an earlier election.

@@ -29,3 +29,7 @@ step without proofs followed, so the run's own ageing is not ruled out.
 1. Put a plain `peak` step after `proofs`, and run `proofs` on a quiet log.
 2. Begin a round every 10 ms without waiting for the last. By the guess, that doubles the rate.
 3. Answer at once under the last signed checkpoint if it covers the seal and is young. That ends the wait, but a witness may have seen a later one.
+
+## On a quiet machine
+One later run at 6df8f453, with nothing stolen, gave 2,382 proofs a second from a quiet log, and 1,847 beside the peak. Receipts took 5.6 / 13 ms before the proofs, 7.2 / 20
+beside them and 6.1 / 15 afterwards. So the 133 ms of the first run were mostly that machine's lack of CPU, though the builds differ too.

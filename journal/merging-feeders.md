@@ -52,9 +52,10 @@ The simulator found each new planted bug: a stale list at seed 192, a lost excep
 `WideStormTest` counted after a fixed 3 s, when a cold start's moves were still going on. With 10,000 hosts it then found 35 whole reports, against its limit of 20. It now waits for the moves to end, with the same limits. With 10,000 hosts behind 20 feeders it passes: 1,143 summaries and no whole report, and 5 with a stalled host. 1,000 hosts take about 1,270 summaries.
 
 One seed of `SimulatorTest` failed once the timing had changed, with no fault of the feeder's. An agent that restarted was five revokes behind a feed of four, got a whole table that lifted a hold,
-and [waited out its leases](bugs/lift-overtakes-hold.md), as it must. The judge now excuses that host for 3 s after that one refusal.
+and [waited out its leases](bugs/lift-overtakes-hold.md), as it must. The judge now excuses that host for a time after that refusal.
 Two reviewers, both models, found the first version too lenient: it took the agent's word, and each later part of a table renewed the excuse. It now counts only
-the first refusal since a lease, and only if the committed requests show that a hold was closed between the two tables.
+the first refusal since a lease, and only if the committed requests show that a hold was closed between the two tables. With 3 s that seed failed again, since the agent rightly
+refuses until its leases have ended. The limit is 6 s, for a lease, the 2 s between two tries, and a renewal. Nobody else has checked this last version, and it has no planted bug.
 
 ## The upgrade
 Five nodes, three feeders, 24 agents and 48 guards of 04dc6709 served 20 revokes a second. The feeders were stopped, and two new ones and one old one took their places. Then the nodes were replaced one by one.

@@ -228,8 +228,8 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
             && !hadRefused
             && refusesALift(running)
             && truth.closedAHoldBetween(before, message.getTablePart().getPosition())) {
-          // It asks again 2 s after it has hung up, and then needs a lease.
-          host.awaitsTableUntilNanos = time.now() + 3 * Timeline.SECONDS;
+          // Its leases end within 3.5 s. It asks again every 2 s, and then needs a new one.
+          host.awaitsTableUntilNanos = time.now() + 6 * Timeline.SECONDS;
         }
       }
     });

@@ -33,3 +33,8 @@ has no wait of seconds in it, and **no rationing was built.** Tables and retaine
 ## What to try next
 Repeat the drill on a quiet machine. If the window is still the limit, give grants one of their own, since a node already makes them yield to queuing revokes. A wider window for all
 [was a mistake once](ready-successor.md#the-client).
+
+## Timed afterwards
+Three runs at 93808c68 lost two to four cores to other tenants. After the return, receipts had a p99 of 546, 658 and 412 ms, and the slowest took 652, 762 and 608.
+The loss itself stalled acceptance for 541, 551 and 674 ms, and its slowest receipts took 4,908, 4,971 and 4,975. No work was lost. The builds and the stolen time both
+differ from the two runs that missed, so which of them mattered is not known.

@@ -55,7 +55,7 @@ One seed of `SimulatorTest` failed once the timing had changed, with no fault of
 and [waited out its leases](bugs/lift-overtakes-hold.md), as it must. The judge now excuses that host for a time after that refusal.
 Two reviewers, both models, found the first version too lenient: it took the agent's word, and each later part of a table renewed the excuse. It now counts only
 the first refusal since a lease, and only if the committed requests show that a hold was closed between the two tables. With 3 s that seed failed again, since the agent rightly
-refuses until its leases have ended. The limit is 6 s, for a lease, the 2 s between two tries, and a renewal. Nobody else has checked this last version, and it has no planted bug.
+refuses until its leases have ended. The limit is 6 s, for a lease, the 2 s between two tries, and a renewal. It has no planted bug.
 
 ## The upgrade
 Five nodes, three feeders, 24 agents and 48 guards of 04dc6709 served 20 revokes a second. The feeders were stopped, and two new ones and one old one took their places. Then the nodes were replaced one by one.
@@ -72,3 +72,6 @@ Once, my script stopped nodes on a timer before their predecessors were back, lo
 A model read the change and found no false receipt or wrong lease. Two of its points were not taken up. A node does not check each host's answer in a summary against its
 own position, which matters only for a faulty feeder, and feeders are trusted. And `Handover` does not pass on that its first host is silent, so one round may wait for a host
 that has just caught up. [The runs between machines](where-the-time-goes.md) came later.
+
+A third model checked the judge's last excuse, and accepted it with gaps. Another bad message or a restart lets the agent renew it, it outlasts the next lease, its 6 s do not follow
+the run's own lease, and nothing checks that a lease could still run. `RollCallTest` now lags by 250 ms, as the expected failure did. It was seen to fail on the old code only at 220.

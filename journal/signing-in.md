@@ -37,3 +37,8 @@ places. The third is that the records of used tokens are dropped only like other
 `SignInTest` uses a mock issuer, `OAuthIT` approves a device at a real Keycloak, and `ConsoleSignOutIT` does so in two browsers. `deploy/kubernetes/enrolment/check`
 runs the chart's own arguments against a real API server's tokens: replayed, for another audience, of another account, and across an outage and a new key. An expired
 token is tested only with the mock, since Kubernetes issues none for under ten minutes. No kubelet has run the chart.
+
+## How fast hosts enrol
+With a mock issuer and three nodes on 32 cores, 1,000 hosts took 4.1, 2.9 and 4.0 s over two shared clients. With a real `credential join` each, 24 at a time, 500 took 55 s at
+a steady pace. The nodes used 124 of that run's 1,514 core-seconds, their start included, so the commands' own JVMs were the limit. A harness that opened two new clients for
+each host in one JVM made only 385 in 30 s, and on a machine short of CPU it did not finish 1,000 in 200 s. I did not find out why.

@@ -101,3 +101,7 @@ effects after the load, but not those of a sweep, which the slow start had put o
 checked that change, and the whole job has not run since.
 
 A doctor that finds nothing to plant a fault in now says what the record lacks. It still fails.
+
+## Revokes and the backlog
+A review found that a stale revoke was turned away for a backlog of grants. Now only other urgent calls count as its backlog, which `aBacklogOfGrantsTurnsNoRevokeAway` tests.
+Revokes still share the queue's limit of bytes with grants, so about 100,000 waiting calls refuse them too.

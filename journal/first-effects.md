@@ -73,3 +73,6 @@ guess is the two to three cores that the wait for a reader still takes, on a mac
 
 ## Since then
 The leader's loop now [takes priority](bugs/cold-log-falls-behind.md) where it may, which is the case in a drill that root runs. `box-storm` has not been run with that, nor without the wait for a reader. Both need a quiet machine of 32 cores.
+
+## Timed again
+At 93808c68, with the loop's priority and the cheaper agent, three runs of the crowd killed none. Their p99 was 66, 63 and 57 ms, where febf16e2 had 70, 93 and 182 on other machines.

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.fenceline</groupId>
   <artifactId>fenceline-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Fenceline</name>
   <description>Makes withdrawn access stop everywhere by a deadline, and proves it.</description>

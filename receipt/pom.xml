@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fenceline</groupId>
     <artifactId>fenceline-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fenceline-receipt</artifactId>
   <description>Receipts, their proofs and the offline verifier.</description>

@@ -9,7 +9,7 @@
   </parent>
   <groupId>io.fenceline</groupId>
   <artifactId>fenceline-example-spring</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>The pipeline as a Spring Boot service, with JPA, listeners, a cache and MVC.</description>
   <properties>
     <java.version>17</java.version>

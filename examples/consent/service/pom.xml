@@ -9,7 +9,7 @@
   </parent>
   <groupId>io.fenceline</groupId>
   <artifactId>fenceline-example-fhir</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>A FHIR service whose readers show access tokens that carry tickets.</description>
   <properties>
     <java.version>17</java.version>

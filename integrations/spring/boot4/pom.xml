@@ -10,7 +10,7 @@
   </parent>
   <groupId>io.fenceline</groupId>
   <artifactId>fenceline-spring-boot4</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>Writes target/classpath, on which the tests run applications under Spring Boot 4.</description>
   <properties>

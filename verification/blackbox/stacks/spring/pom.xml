@@ -9,7 +9,7 @@
   </parent>
   <groupId>io.fenceline</groupId>
   <artifactId>fenceline-blackbox-spring</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>The black-box check's Spring Boot service.</description>
   <properties>
     <java.version>25</java.version>

@@ -21,7 +21,7 @@ and a close could reset the offsets of assigned partitions. The topic's id in ea
 
 ## Test
 
-The README lists it under [`remade-topic-rebalance-skips-jobs`](remade-topic-rebalance-skips-jobs.md), whose expected
+The known issues listed it under [`remade-topic-rebalance-skips-jobs`](remade-topic-rebalance-skips-jobs.md), whose expected
 failure has the stale commit. Neither of these two ways to it has a test.
 
 ## Cost

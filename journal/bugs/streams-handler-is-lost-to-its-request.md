@@ -14,7 +14,7 @@ guard's hooks, and the others still asked for a permit.
 
 ## Fix
 Those hooks follow a stream's tasks too (`TaskHooks.isFollowed`). A direct subclass of `ForkJoinTask` has no hook. A
-request's thread refuses it, but a stream's part runs it unheard, as the README says under the earlier bug.
+request's thread refuses it, but a stream's part runs it unheard, as the known issues said under the earlier bug.
 
 ## Test
 `WardIT.soDoesWhatWasFetchedOnAnyOtherThread` has six new ways, which all failed without the fix. The tester's script

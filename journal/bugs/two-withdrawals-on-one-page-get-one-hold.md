@@ -16,7 +16,7 @@ A load places one hold, for its newest cause. With no times of writing, that is 
 ## Fix
 
 None was tried, since it was found too late to be tested. A hold for each tied cause may mend it, but would widen
-[another fault](vanished-second-cause-stays-held.md). The README lists it under the earlier bug's name.
+[another fault](vanished-second-cause-stays-held.md). The known issues listed it under the earlier bug's name.
 
 ## Test
 

@@ -16,7 +16,7 @@ Each cause now has a hold of its own, and an export that lacks one looks like an
 ## Fix
 
 None was tried. The earlier fix stays, since its bug lost data for good, while this one only puts a purge off. In 900
-random histories, that fix made 10 better and none worse. The README lists this under
+random histories, that fix made 10 better and none worse. The known issues listed this under
 `deletion-on-incomplete-page-stays-held`.
 
 ## Test

@@ -36,6 +36,6 @@ final class ExpectedFailure implements InvocationInterceptor {
     throw new AssertionError(
         "the known bug "
             + bug.name()
-            + " did not show. If it is fixed, remove @KnownBug and its line in the README.");
+            + " did not show. If it is fixed, remove @KnownBug and its known issue.");
   }
 }

@@ -259,13 +259,14 @@ Older entries name modules at the top level. `raft`, `log`, `history` and `api` 
 | --- | --- |
 | `command` | `Fleet` → `DemoCluster`, `Tally` → `RowReport` |
 | `clients/java` | `Connections` → `ConnectionPool`, `Link` → `NodeLink`, `Links` → `NodeSelector`, `Wire` → `ApiProtocol` |
-| `common/protocol` | `Latest` → `LruCache`, `Parcel` → `Chunk` |
-| `host/agent` | `ClockCheck` → `ClockRateCheck`, `Inbox` → `ChunkAssembler`, `Rehearsal` → removed, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |
-| `host/guard` | `Bare` → `EffectIo`, `Bell` → `WakeFutex`, `Carried` → `TaskWrapper`, `Notice` → `GenerationFile`, `Scratch` → `NativeBuffer` |
+| `common/protocol` | `HoldMark` → `HoldStub`, `Latest` → `LruCache`, `Parcel` → `Chunk`, `RevokeMark` → `DatedRevoke` |
+| `host/agent` | `ClockCheck` → `ClockRateCheck`, `Inbox` → `ChunkAssembler`, `Rehearsal` → `TakeoverRehearsal`, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |
+| `host/guard` | `Bare` → `EffectIo`, `Bell` → `WakeFutex`, `Carried` → `TaskWrapper`, `Notice` → `GenerationFile`, `Rehearsal` → `EffectRehearsal`, `Scratch` → `NativeBuffer` |
+| `integrations` | `Rehearsal` of JDBC → `StatementPreview`, `Standing` of caches → `CacheVerdict`, `Standing` of FHIR → `SourceFacts` |
 | `receipt` | `Summing` → `SummaryBuilder` |
-| `server/api` | `Call` → `ApiCall`, `Fields` → `RequestFields`, `Receipts` → `HistoryReader`, `Rehearsal` → removed |
+| `server/api` | `Call` → `ApiCall`, `Fields` → `RequestFields`, `Receipts` → `HistoryReader`, `Rehearsal` → `LeaderRehearsal`, `RevokeMarks` → `RevokeFinder` |
 | `server/history` | `Founding` → `ClusterIdentity`, `Gathering` → `EvidenceReader`, `Reading` → `HistoryView`, `Receipts` → `ReceiptBuilder`, `Recent` → `RecordCache`, `Recorder` → `EventRecorder`, `Search` → `PageSearch`, `Span` → `PositionSpan`, `Store` → `HistoryStore`, `Tuning` → `StoreOptions`, `Writer` → `HistoryWriter` |
-| `server/log` | `Agents` → `AgentSessions`, `Backlog` → `CatchUpEncoder`, `Fleet` → `HostStates`, `Link` → `AgentConnection`, `Loads` → `RequestCosts`, `Scale` → `RequestWeigher`, `Stages` → `StageTimers`, `Stamps` → `TicketMaker`, `Stretch` → `FeedBatch`, `TableWatch` → `HostState`, `Witnesses` → `HostClockSamples` |
-| `server/raft` | `Caller` → `ClientConnection`, `Durable` → `DurableFiles`, `Engine` → `JRaftNode`, `Gate` → `StartGate`, `Link` → `PeerLink`, `Patience` → `AdaptiveTimeout`, `Proof` → `MarkProof`, `Pulses` → `PeerProbes`, `RateWatch` → `ClockRateCheck`, `Reply` → `ReplyHandler`, `Self` → `LocalNode`, `Silence` → `ReadIdleTimer`, `Survey` → `RecoveryQuorum` |
+| `server/log` | `Agents` → `AgentSessions`, `Backlog` → `CatchUpEncoder`, `Fleet` → `HostStates`, `HoldMarks` → `HoldIndex`, `Link` → `AgentConnection`, `Loads` → `RequestCosts`, `Scale` → `RequestWeigher`, `Stages` → `StageTimers`, `Stamps` → `TicketMaker`, `Stretch` → `FeedBatch`, `TableWatch` → `HostState`, `Witnesses` → `HostClockSamples` |
+| `server/raft` | `Caller` → `ClientConnection`, `Durable` → `DurableFiles`, `Engine` → `JRaftNode`, `Gate` → `StartGate`, `Link` → `PeerLink`, `Patience` → `AdaptiveTimeout`, `Proof` → `MarkProof`, `Pulses` → `PeerProbes`, `RateWatch` → `ClockRateCheck`, `Reply` → `ReplyHandler`, `Self` → `LocalNode`, `Silence` → `ReadIdleTimer`, `Standing` → `Candidacy`, `Survey` → `RecoveryQuorum` |
 | `verification/drill` | `Lane` → `DelayLine`, `Proxy` → `TcpProxy`, `Strike` → `ScheduledFault`, `Strikes` → `FaultInjector` |
 | `verification/testkit` | `Wire` → `FaultProxy` |

@@ -1,7 +1,7 @@
 package io.fenceline.cli.service;
 
 import com.google.common.base.Throwables;
-import io.fenceline.api.Rehearsal;
+import io.fenceline.api.LeaderRehearsal;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.cli.common.BaseCommand;
@@ -43,7 +43,7 @@ public final class LogCommand extends BaseCommand {
               ShutdownHook.exitSoon(Exit.REFUSED);
               return null;
             });
-    Rehearsal.scheduleFor(server, FreePorts::one);
+    LeaderRehearsal.scheduleFor(server, FreePorts::one);
     print(
         Map.of("node", config.name(), "api", config.apiListen()),
         () -> "Log node " + config.name() + " serves https://" + config.apiListen());

@@ -1,6 +1,6 @@
 package io.fenceline.cli.service;
 
-import io.fenceline.api.Rehearsal;
+import io.fenceline.api.LeaderRehearsal;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.harness.FreePorts;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 public final class PrepareCommand extends BaseCommand {
   @Override
   protected Exit run() throws IOException {
-    Rehearsal.run(FreePorts::one, true);
+    LeaderRehearsal.run(FreePorts::one, true);
     return Exit.DONE;
   }
 }

@@ -83,7 +83,7 @@ final class Standby implements Links.Listener {
       while (!lock.tryLock()) {
         recovery.prefetch();
         if (!ready && isAdmitted(recovery.cluster())) {
-          var _ = Rehearsal.run(options);
+          var _ = TakeoverRehearsal.run(options);
           ready = true;
           readySign.tryLockShared();
           onReady.run();

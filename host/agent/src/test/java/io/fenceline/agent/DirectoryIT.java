@@ -122,7 +122,7 @@ class DirectoryIT extends OnLiveHost {
       assertThat(log.leaves()).as("how often the lease was given back").isZero();
       assertThat(worker.ask("end")).isEqualTo("ok");
     }
-    assertThat(Rehearsal.run(host.options()).position()).isOne();
+    assertThat(TakeoverRehearsal.run(host.options()).position()).isOne();
   }
 
   @Test

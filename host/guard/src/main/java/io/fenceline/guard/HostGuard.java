@@ -81,13 +81,13 @@ final class HostGuard implements Guard, QuickCheck {
       Mappings.checkEarlier(options.observes());
       WriteGate.turnOn(options.observes());
     }
-    Rehearsal.runOnce(options);
+    EffectRehearsal.runOnce(options);
     guardThread = GuardThread.start(options, waiters, this::signalWaiters);
     OpenGuards.add(this);
     ApplicationCode.addCaller();
   }
 
-  /** For a {@link Rehearsal}. No agent knows of it, and it is never closed. */
+  /** For a {@link EffectRehearsal}. No agent knows of it, and it is never closed. */
   HostGuard(GuardOptions options, Attachment attachment) {
     enforcement = options.enforcement();
     clock = options.clock();

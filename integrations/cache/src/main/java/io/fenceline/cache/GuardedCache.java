@@ -3,7 +3,7 @@ package io.fenceline.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Standing;
+import io.fenceline.data.CacheVerdict;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
@@ -149,7 +149,7 @@ public final class GuardedCache<K, V> {
   }
 
   private boolean dropIfDead(K key, Ticketed<V> entry) {
-    boolean dead = Standing.of(guard, entry.tickets()) == Standing.DEAD;
+    boolean dead = CacheVerdict.of(guard, entry.tickets()) == CacheVerdict.DEAD;
     if (dead) {
       entries.asMap().remove(key, entry);
     }

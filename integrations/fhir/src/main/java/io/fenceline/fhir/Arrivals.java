@@ -31,7 +31,7 @@ final class Arrivals {
   private final Map<String, Consent> previous;
   private final Set<String> storedAtHand = new HashSet<>();
 
-  Arrivals(PatientRecord before, List<Given> versions, Standing standing, Instant now) {
+  Arrivals(PatientRecord before, List<Given> versions, SourceFacts facts, Instant now) {
     previous = new HashMap<>(before.consents());
     for (Given one : versions) {
       String id = one.consent().id();
@@ -42,9 +42,9 @@ final class Arrivals {
         storedAtHand.add(id);
       }
       if (earlier == null || !earlier.version().follows(version.version())) {
-        version = asSequel(version, earlier, pending, standing.overrules().test(id));
+        version = asSequel(version, earlier, pending, facts.overrules().test(id));
         if (!version.provisional()
-            && standing.source() == Standing.Source.LACKS_PAGES
+            && facts.source() == SourceFacts.Source.LACKS_PAGES
             && liftsADenial(version, earlier, before)) {
           version = version.asProvisional();
           liftsPutOff.add(version.id());

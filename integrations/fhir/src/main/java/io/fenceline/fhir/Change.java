@@ -35,19 +35,19 @@ record Change(
   static final String NO_PLACE = "(an earlier Consent)";
 
   static Change of(
-      String patient, PatientRecord stored, List<Given> given, Standing standing, Instant now) {
+      String patient, PatientRecord stored, List<Given> given, SourceFacts facts, Instant now) {
     PatientRecord before = stored.at(now);
-    Arrivals arrivals = new Arrivals(before, given, standing, now);
+    Arrivals arrivals = new Arrivals(before, given, facts, now);
     List<Consent> versions = new ArrayList<>(arrivals.given.stream().map(Given::consent).toList());
-    Set<Consent> restamped = before.restamped(versions, standing);
+    Set<Consent> restamped = before.restamped(versions, facts);
     versions.removeAll(restamped);
     PatientRecord after =
         AppNames.noting(
-            before.with(versions, standing, now).puttingOffLifts(arrivals.liftsPutOff),
+            before.with(versions, facts, now).puttingOffLifts(arrivals.liftsPutOff),
             given.stream());
     Set<String> ofAPart =
         given.stream()
-            .filter(one -> one.isFromAPart(standing))
+            .filter(one -> one.isFromAPart(facts))
             .map(Given::consent)
             .filter(one -> advances(one, before, after))
             .map(Consent::id)

@@ -107,31 +107,31 @@ public final class ConsentBatch {
   public void apply(FencelineClient client, Set<Option> options, Executor threads) {
     Reconciler.Mode mode =
         options.contains(Option.DRY_RUN) ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
-    Standing standing =
-        new Standing(
+    SourceFacts facts =
+        new SourceFacts(
             (id, grant) -> options.contains(Option.EXTEND),
             id -> options.contains(Option.OVERRULE),
             source(options),
             options.contains(Option.RELEASE),
             began());
-    if (standing.source() == Standing.Source.LACKS_PAGES) {
+    if (facts.source() == SourceFacts.Source.LACKS_PAGES) {
       outcome.unmet(new Outcome.Unmet("the Bundles", Outcome.Kind.DOUBTFUL, null, LACKS_A_PAGE));
     }
-    Reconciler reconciler = new Reconciler(client, mode, standing, outcome);
+    Reconciler reconciler = new Reconciler(client, mode, facts, outcome);
     refusedDenials.forEach(reconciler::doubt);
     reconciler.run(versions, threads);
   }
 
-  private Standing.Source source(Set<Option> options) {
+  private SourceFacts.Source source(Set<Option> options) {
     if (options.contains(Option.OVERRULE)) {
-      return Standing.Source.WHOLE;
+      return SourceFacts.Source.WHOLE;
     }
     if (pages.areIncomplete()) {
-      return Standing.Source.LACKS_PAGES;
+      return SourceFacts.Source.LACKS_PAGES;
     }
     return (onlyPages && pages.areUnfiltered()) || options.contains(Option.WHOLE)
-        ? Standing.Source.WHOLE
-        : Standing.Source.PERHAPS_A_PART;
+        ? SourceFacts.Source.WHOLE
+        : SourceFacts.Source.PERHAPS_A_PART;
   }
 
   /**

@@ -20,18 +20,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExportAge {
   private final Plan plan;
-  private final Standing standing;
+  private final SourceFacts facts;
   private final Set<String> outlived = new HashSet<>();
 
-  ExportAge(Plan plan, Standing standing) {
+  ExportAge(Plan plan, SourceFacts facts) {
     this.plan = plan;
-    this.standing = standing;
+    this.facts = facts;
   }
 
   /** Whether a grant that nothing gives must stay held, since this run may lack its replacement. */
   boolean mayLackReplacementOf(Target grant) {
     boolean waits = isWaiting(grant);
-    return switch (standing.source()) {
+    return switch (facts.source()) {
       case WHOLE -> isTooOldFor(grant);
       case PERHAPS_A_PART ->
           waits
@@ -51,7 +51,7 @@ final class ExportAge {
 
   /** Whether this is a whole export that may be from before a withdrawal of the grant. */
   boolean isTooOldFor(Target grant) {
-    if (standing.source() != Standing.Source.WHOLE
+    if (facts.source() != SourceFacts.Source.WHOLE
         || plan.inEffect.stream().anyMatch(plan::overrules)) {
       return false;
     }
@@ -112,7 +112,7 @@ final class ExportAge {
   /** The ids of the Consents whose replacements, if there are any, are on record after this run. */
   private Set<String> settled() {
     Set<String> ids = new HashSet<>(outlived);
-    if (standing.source() == Standing.Source.WHOLE) {
+    if (facts.source() == SourceFacts.Source.WHOLE) {
       plan.inEffect.stream()
           .map(Consent::id)
           .filter(plan.change.after()::isFromAPart)
@@ -136,7 +136,7 @@ final class ExportAge {
     if (plan.change.hasReadAny(id, version -> gives(version, names(grant)))) {
       return false;
     }
-    Instant exported = standing.exported();
+    Instant exported = facts.exported();
     Instant written = writtenAt(id);
     return beganAfterWritingOf(id)
         || (exported != null
@@ -151,7 +151,7 @@ final class ExportAge {
   }
 
   private boolean beganAfterWritingOf(String id) {
-    Instant exported = standing.exported();
+    Instant exported = facts.exported();
     Instant written = writtenAt(id);
     return exported != null
         && written != null

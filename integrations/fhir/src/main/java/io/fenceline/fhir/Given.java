@@ -37,7 +37,7 @@ record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds, 
     this(place, consent, pastTheirEnds, Origin.READ);
   }
 
-  boolean isFromAPart(Standing ofRun) {
+  boolean isFromAPart(SourceFacts ofRun) {
     return origin == Origin.READ ? ofRun.isOfAPart() : origin == Origin.RECALLED_FROM_A_PART;
   }
 

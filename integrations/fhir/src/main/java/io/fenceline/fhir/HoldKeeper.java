@@ -57,7 +57,7 @@ final class HoldKeeper {
       "nothing is held before 'fenceline hold fleet-upgraded', so a grant STAYS LIVE though ";
 
   private final FencelineClient client;
-  private final Standing standing;
+  private final SourceFacts facts;
   private final Outcome outcome;
   private final Set<Target> refused = ConcurrentHashMap.newKeySet();
 
@@ -66,9 +66,9 @@ final class HoldKeeper {
 
   private volatile boolean holdsAreOff;
 
-  HoldKeeper(FencelineClient client, Standing standing, Outcome outcome) {
+  HoldKeeper(FencelineClient client, SourceFacts facts, Outcome outcome) {
     this.client = client;
-    this.standing = standing;
+    this.facts = facts;
     this.outcome = outcome;
   }
 
@@ -83,7 +83,7 @@ final class HoldKeeper {
     Doubts doubts = record.doubts().withDenials(List.copyOf(denials.keySet()), plan.change);
     Map<String, String> refusedAt = new HashMap<>();
     denials.forEach((denial, place) -> refusedAt.put(denial.id(), place));
-    Pauses pauses = new Pauses(plan, doubts, standing.source(), refusedAt);
+    Pauses pauses = new Pauses(plan, doubts, facts.source(), refusedAt);
     unheld.remove(plan.change.patient());
     if (doubts.equals(Doubts.NONE)
         && pauses.all.isEmpty()
@@ -128,7 +128,7 @@ final class HoldKeeper {
    * grants and leaves them.
    */
   private void revokeUnheld(Plan plan, Predicate<Target> cannotHold) {
-    if (standing.source() != Standing.Source.LACKS_PAGES) {
+    if (facts.source() != SourceFacts.Source.LACKS_PAGES) {
       plan.putOff.stream().filter(cannotHold).forEach(grant -> plan.revokes.put(grant, 1));
     }
   }
@@ -223,8 +223,8 @@ final class HoldKeeper {
     if (!pause.kind().awaitsAPerson() || !pause.stands()) {
       return pause;
     }
-    boolean overruled = pause.kind() == Kind.RESTAMPED && standing.overrules().test(pause.id());
-    if ((ofThisRun && (overruled || standing.releases()))
+    boolean overruled = pause.kind() == Kind.RESTAMPED && facts.overrules().test(pause.id());
+    if ((ofThisRun && (overruled || facts.releases()))
         || (pause.stage() == Stage.PLACED && !isOpen)) {
       return pause.at(Stage.RELEASED);
     }

@@ -64,10 +64,10 @@ record IdRecord(
   }
 
   IdRecord with(Consent consent) {
-    return with(consent, Standing.NONE);
+    return with(consent, SourceFacts.NONE);
   }
 
-  IdRecord with(Consent consent, Standing standing) {
+  IdRecord with(Consent consent, SourceFacts facts) {
     Version version = consent.version();
     if (!consent.patient().isEmpty()) {
       Map<String, Version> named = new TreeMap<>(patients);
@@ -80,8 +80,8 @@ record IdRecord(
             : new IdRecord(patients, latest(emptied, version), suspended, namelessFromAPart);
     boolean isNewest =
         Stream.of(emptied, suspended).noneMatch(known -> known != null && known.follows(version));
-    return isNewest && !(standing.isOfAPart() && next.equals(this))
-        ? new IdRecord(patients, next.emptied, next.suspended, standing.isOfAPart())
+    return isNewest && !(facts.isOfAPart() && next.equals(this))
+        ? new IdRecord(patients, next.emptied, next.suspended, facts.isOfAPart())
         : next;
   }
 

@@ -83,16 +83,15 @@ public final class KeptDoubts {
 
   /** Places the holds of those that still stand, if the log takes them by now. */
   public void hold(Outcome outcome) {
-    Standing standing =
-        new Standing((id, grant) -> false, id -> false, Standing.Source.LACKS_PAGES, false);
-    if (!new HoldKeeper(client, standing, outcome).takesHolds()) {
+    SourceFacts facts =
+        new SourceFacts((id, grant) -> false, id -> false, SourceFacts.Source.LACKS_PAGES, false);
+    if (!new HoldKeeper(client, facts, outcome).takesHolds()) {
       return;
     }
     notes
         .all()
         .forEach((patient, kept) -> {
-          if (new Reconciler(client, Reconciler.Mode.APPLY, standing, outcome)
-              .hold(patient, kept)) {
+          if (new Reconciler(client, Reconciler.Mode.APPLY, facts, outcome).hold(patient, kept)) {
             var unused = notes.change(patient, patient, now -> kept.equals(now) ? null : now);
           }
         });

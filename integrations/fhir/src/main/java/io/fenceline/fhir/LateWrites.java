@@ -75,7 +75,7 @@ record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
   }
 
   /** They are no longer the latest word, so they win over nothing that their times do not beat. */
-  private static Standing late(BiPredicate<String, Target> mayExtend) {
-    return new Standing(mayExtend, id -> false, Standing.Source.WRITES, false);
+  private static SourceFacts late(BiPredicate<String, Target> mayExtend) {
+    return new SourceFacts(mayExtend, id -> false, SourceFacts.Source.WRITES, false);
   }
 }

@@ -84,7 +84,7 @@ record PatientRecord(
    *
    * @param versions oldest first
    */
-  Set<Consent> restamped(List<Consent> versions, Standing standing) {
+  Set<Consent> restamped(List<Consent> versions, SourceFacts facts) {
     Set<Integer> before = new HashSet<>(said);
     Map<String, Version> newest = new HashMap<>();
     consents.forEach((id, known) -> newest.put(id, known.version()));
@@ -94,7 +94,7 @@ record PatientRecord(
       if (!before.add(version.fingerprint())
           && known != null
           && version.version().followsOnlyByDate(known)
-          && !standing.overrules().test(version.id())) {
+          && !facts.overrules().test(version.id())) {
         copies.add(version);
       } else {
         newest.merge(version.id(), version.version(), Version::latest);
@@ -104,7 +104,7 @@ record PatientRecord(
   }
 
   /** The record once it has seen these versions, each of which has an id. */
-  PatientRecord with(List<Consent> versions, Standing standing, Instant now) {
+  PatientRecord with(List<Consent> versions, SourceFacts facts, Instant now) {
     Map<Target, Claim> claimed = claimsByTarget();
     SortedSet<Integer> allSaid = new TreeSet<>(said);
     for (Consent version : versions) {
@@ -117,8 +117,8 @@ record PatientRecord(
         claimed.put(target, claimed.getOrDefault(target, Claim.none(target)).with(permit));
       }
     }
-    Map<String, Consent> firm = merged(consents, newest(versions, false, now), standing, now);
-    Map<String, Consent> limits = merged(provisional, newest(versions, true, now), standing, now);
+    Map<String, Consent> firm = merged(consents, newest(versions, false, now), facts, now);
+    Map<String, Consent> limits = merged(provisional, newest(versions, true, now), facts, now);
     // A version that comes after a recovery withdraws what the remembered one gave, too.
     notReadAgain()
         .forEach(old ->
@@ -285,7 +285,7 @@ record PatientRecord(
     SortedSet<Integer> marked = new TreeSet<>(said);
     all.forEach(consent -> marked.add(restored(consent)));
     return new PatientRecord(Map.of(), provisional, claims, marked, inDoubt)
-        .with(all, Standing.NONE, now);
+        .with(all, SourceFacts.NONE, now);
   }
 
   /**
@@ -346,13 +346,13 @@ record PatientRecord(
   }
 
   private static Map<String, Consent> merged(
-      Map<String, Consent> known, Map<String, Consent> given, Standing standing, Instant now) {
+      Map<String, Consent> known, Map<String, Consent> given, SourceFacts facts, Instant now) {
     Map<String, Consent> all = new TreeMap<>(known);
     given.forEach((id, version) ->
         all.merge(
             id,
             version,
-            (old, next) -> old.merge(next, grant -> standing.mayExtend().test(id, grant), now)));
+            (old, next) -> old.merge(next, grant -> facts.mayExtend().test(id, grant), now)));
     return all;
   }
 }

@@ -45,7 +45,7 @@ final class Pauses {
   }
 
   /** Takes the places of the refused denials that are of this run, by id. */
-  Pauses(Plan plan, Doubts doubts, Standing.Source source, Map<String, String> refusedAt) {
+  Pauses(Plan plan, Doubts doubts, SourceFacts.Source source, Map<String, String> refusedAt) {
     this(plan, doubts);
     plan.revokes.keySet().forEach(target -> ofWithdrawal(target, source));
     plan.putOff.forEach(this::ofMissingPage);
@@ -104,7 +104,7 @@ final class Pauses {
   }
 
   /** A denial has no replacement, since only a later permit wins over it. */
-  private void ofWithdrawal(Target grant, Standing.Source source) {
+  private void ofWithdrawal(Target grant, SourceFacts.Source source) {
     if (grant.scope().isEmpty() || (plan.isDeniedAnew(grant) && !plan.age.isTooOldFor(grant))) {
       return;
     }
@@ -115,11 +115,13 @@ final class Pauses {
             .max(Comparator.comparing(one -> plan.change.withdrawal(one, grant).decided()));
     Optional<Pause> known = onRecord(Kind.WITHDRAWN, grant).findAny();
     if (known.isPresent()) {
-      boolean isSettled = source == Standing.Source.WHOLE && !plan.age.isTooOldFor(grant);
+      boolean isSettled = source == SourceFacts.Source.WHOLE && !plan.age.isTooOldFor(grant);
       if (known.get().stands() && !isSettled) {
         all.put(known.get(), Optional.empty());
       }
-    } else if (by.isPresent() && source == Standing.Source.PERHAPS_A_PART && held.isLive(grant)) {
+    } else if (by.isPresent()
+        && source == SourceFacts.Source.PERHAPS_A_PART
+        && held.isLive(grant)) {
       Instant decided = plan.change.withdrawal(by.get(), grant).decided();
       // Of a deletion that states no time, it is known only that it came before this load.
       Instant latest = decided.equals(Instant.EPOCH) ? plan.change.now() : decided;

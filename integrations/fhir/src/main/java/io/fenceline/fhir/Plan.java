@@ -85,7 +85,7 @@ final class Plan {
   final List<Grant> earlierEnds = new ArrayList<>();
   final List<Grant> grants = new ArrayList<>();
 
-  private final Standing standing;
+  private final SourceFacts facts;
   private final RestoreGap gap;
   private final UnreadPermits unread;
   private final SparedGrants spared;
@@ -99,18 +99,18 @@ final class Plan {
 
   private final Map<Target, List<Consent>> disputes = new LinkedHashMap<>();
 
-  Plan(Change change, Holdings held, Standing standing, RestoreGap gap) {
+  Plan(Change change, Holdings held, SourceFacts facts, RestoreGap gap) {
     this.change = change;
     this.held = held;
-    this.standing = standing;
+    this.facts = facts;
     this.gap = gap;
     now = change.now();
     findings = new Findings(change);
     decisions = new Decisions(change.after(), now);
     inEffect = decisions.inEffect;
     seen = change.before().inEffect(now).stream().collect(Collectors.groupingBy(Consent::id));
-    unread = new UnreadPermits(change, decisions, standing.source(), gap);
-    age = new ExportAge(this, standing);
+    unread = new UnreadPermits(change, decisions, facts.source(), gap);
+    age = new ExportAge(this, facts);
     spared = new SparedGrants(this);
     inEffect.forEach(consent -> consent.permits().forEach(permit -> weigh(consent, permit)));
     wanted.values().forEach(this::planGrant);
@@ -122,7 +122,7 @@ final class Plan {
     spared.planEnds();
     held.claims.values().forEach(this::revokeUnlessWanted);
     disputes.forEach(this::reportDispute);
-    if (standing.source() == Standing.Source.LACKS_PAGES) {
+    if (facts.source() == SourceFacts.Source.LACKS_PAGES) {
       putOffRevokes();
     }
     new Review(this).run();
@@ -233,11 +233,11 @@ final class Plan {
   }
 
   boolean isOfFiles() {
-    return standing.source() != Standing.Source.WRITES;
+    return facts.source() != SourceFacts.Source.WRITES;
   }
 
   boolean overrules(Consent consent) {
-    return findings.isOfThisRun(consent) && standing.overrules().test(consent.id());
+    return findings.isOfThisRun(consent) && facts.overrules().test(consent.id());
   }
 
   private void planGrant(Wanted one) {
@@ -249,7 +249,7 @@ final class Plan {
     Permit limited = SavedEnds.limit(change.after(), held, one.consent, one.permit);
     HeldBy hold = state.hold();
     if (!held.isLive(target)
-        && standing.source() == Standing.Source.WRITES
+        && facts.source() == SourceFacts.Source.WRITES
         && hold != null
         && !GIVE_WAY.contains(hold.caseReference())) {
       String why = "it cannot be granted while " + hold.describe() + " is open";
@@ -289,7 +289,7 @@ final class Plan {
   }
 
   private boolean mayExtend(Wanted one) {
-    return standing.mayExtend().test(one.consent.id(), one.permit.target());
+    return facts.mayExtend().test(one.consent.id(), one.permit.target());
   }
 
   /** It comes from the permits' own ends, or from the withdrawal of one that lasted longer. */
@@ -511,7 +511,7 @@ final class Plan {
   private boolean awaitsAnotherConsent(Target grant) {
     List<Consent> atHand = inEffect.stream().filter(findings::isOfThisRun).toList();
     boolean waits = age.mayLackReplacementOf(grant);
-    if (waits && isOfFiles() && standing.source() != Standing.Source.LACKS_PAGES) {
+    if (waits && isOfFiles() && facts.source() != SourceFacts.Source.LACKS_PAGES) {
       atHand.stream().limit(1).forEach(one -> findings.report(one, REFUSED, null, MAY_BE_OLDER));
     }
     if (unread.of(grant).isPresent()) {

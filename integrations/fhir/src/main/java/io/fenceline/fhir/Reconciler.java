@@ -81,7 +81,7 @@ final class Reconciler {
 
   private final FencelineClient client;
   private final Mode mode;
-  private final Standing standing;
+  private final SourceFacts facts;
   private final Outcome outcome;
   private final OpenWrite.@Nullable Name write;
   private final HoldKeeper keeper;
@@ -110,22 +110,22 @@ final class Reconciler {
   /** The ids of open writes that are known to be rolled back. */
   private final Set<String> forgotten = new HashSet<>();
 
-  Reconciler(FencelineClient client, Mode mode, Standing standing, Outcome outcome) {
-    this(client, mode, standing, outcome, null);
+  Reconciler(FencelineClient client, Mode mode, SourceFacts facts, Outcome outcome) {
+    this(client, mode, facts, outcome, null);
   }
 
   /** For the versions of one transaction, unless its name is null. */
   Reconciler(
       FencelineClient client,
       Mode mode,
-      Standing standing,
+      SourceFacts facts,
       Outcome outcome,
       OpenWrite.@Nullable Name write) {
     this.write = write;
-    keeper = new HoldKeeper(client, standing, outcome);
+    keeper = new HoldKeeper(client, facts, outcome);
     this.client = client;
     this.mode = mode;
-    this.standing = standing;
+    this.facts = facts;
     this.outcome = outcome;
     gap = new RestoreGap(client);
     ids = IdRecord.store(client);
@@ -244,7 +244,7 @@ final class Reconciler {
       List<Given> atHand = Objects.requireNonNull(byId.get(stored.name()));
       for (Given read : atHand) {
         boolean doubtful =
-            standing.source() != Standing.Source.WRITES
+            facts.source() != SourceFacts.Source.WRITES
                 && stored.value().mayBeRenumbered(read.consent(), atHand);
         Given given = doubtful ? renumbered(read) : read;
         place = given.place();
@@ -252,10 +252,10 @@ final class Reconciler {
           String why = "Fenceline knows a later version under this Consent.id; use a new id";
           outcome.unmet(new Unmet(place, Outcome.Kind.SUPERSEDED, null, why));
         }
-        if (next.mayBeRestamped(given.consent()) && !standing.overrules().test(stored.name())) {
+        if (next.mayBeRestamped(given.consent()) && !facts.overrules().test(stored.name())) {
           outcome.unmet(new Unmet(place, Outcome.Kind.REFUSED, null, Plan.RESTAMPED));
         } else if (next.hasRoomFor(given.consent())) {
-          next = next.with(given.consent(), standing);
+          next = next.with(given.consent(), facts);
           versions.add(given);
         } else {
           String why = "Consent.id has been used for over " + IdRecord.MAX_PATIENTS + " patients";
@@ -298,7 +298,7 @@ final class Reconciler {
   /** Names a version that loses only by its number, or else has it count as written now. */
   private Given renumbered(Given given) {
     Consent version = given.consent();
-    if (standing.overrules().test(version.id())) {
+    if (facts.overrules().test(version.id())) {
       return given.with(version.as(new Version(0, Instant.now(), version.version().dated())));
     }
     String why =
@@ -405,7 +405,7 @@ final class Reconciler {
       KeptDoubts.Kept kept = keptDoubts.get(stored.name());
       before = kept == null ? before : kept.addedTo(before);
       openWrites.addAll(before.doubts().writes().keySet());
-      Change change = Change.of(stored.name(), settled(before), given, standing, now);
+      Change change = Change.of(stored.name(), settled(before), given, facts, now);
       boolean commits =
           mode == Mode.APPLY && write != null && before.doubts().writes().containsKey(write.id());
       changes.put(stored, commits ? change.asWeighed() : change);
@@ -418,7 +418,7 @@ final class Reconciler {
             new Plan(
                 change,
                 new Holdings(client, change, states),
-                overtaken.contains(change.patient()) ? standing.overrulingNothing() : standing,
+                overtaken.contains(change.patient()) ? facts.overrulingNothing() : facts,
                 gap);
     changes.forEach((stored, change) ->
         steps.add(
@@ -439,7 +439,7 @@ final class Reconciler {
   private Step holding(
       Stored<PatientRecord> stored, Change change, Function<Change, Plan> planner) {
     Plan plan = planner.apply(change);
-    Change none = Change.of(change.patient(), change.before(), List.of(), standing, change.now());
+    Change none = Change.of(change.patient(), change.before(), List.of(), facts, change.now());
     HoldKeeper.Work holds =
         keeper.plan(Objects.requireNonNull(write), plan, () -> planner.apply(none));
     plan.earlierEnds.clear();

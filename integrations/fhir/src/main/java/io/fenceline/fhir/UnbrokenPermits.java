@@ -56,7 +56,7 @@ final class UnbrokenPermits {
   private Stream<Recovered.Standing> ofPatient(String patient, List<Given> versions) {
     versions.sort(Given.OLDEST_FIRST);
     PatientRecord record =
-        Change.of(patient, PatientRecord.EMPTY, versions, Standing.NONE, now).after();
+        Change.of(patient, PatientRecord.EMPTY, versions, SourceFacts.NONE, now).after();
     Decisions decisions = new Decisions(record, now);
     List<Consent> everSaid = new ArrayList<>(decisions.inEffect);
     everSaid.addAll(closed.getOrDefault(patient, List.of()));

@@ -21,7 +21,7 @@ final class UnreadPermits {
   /** Whether this run's export would have had them, if they stood. */
   final boolean areMissed;
 
-  UnreadPermits(Change change, Decisions decisions, Standing.Source source, RestoreGap gap) {
+  UnreadPermits(Change change, Decisions decisions, SourceFacts.Source source, RestoreGap gap) {
     this.change = change;
     for (Consent old : change.after().notReadAgain().toList()) {
       old.permits().stream()
@@ -29,7 +29,7 @@ final class UnreadPermits {
           .forEach(one -> add(decisions.limited(old, one)));
     }
     areMissed =
-        !longest.isEmpty() && source == Standing.Source.WHOLE && !gap.bars(Instant.EPOCH, false);
+        !longest.isEmpty() && source == SourceFacts.Source.WHOLE && !gap.bars(Instant.EPOCH, false);
   }
 
   void add(Permit permit) {

@@ -307,9 +307,9 @@ final class WriteSet {
               }
             }
           };
-      Standing standing =
-          new Standing((id, grant) -> false, id -> false, Standing.Source.WRITES, false);
-      Reconciler reconciler = new Reconciler(client, Mode.APPLY, standing, noting);
+      SourceFacts facts =
+          new SourceFacts((id, grant) -> false, id -> false, SourceFacts.Source.WRITES, false);
+      Reconciler reconciler = new Reconciler(client, Mode.APPLY, facts, noting);
       denials.forEach(reconciler::doubt);
       run(reconciler, List.of());
     }
@@ -406,13 +406,13 @@ final class WriteSet {
             unmet(new Unmet(place, Kind.DOUBTFUL, null, "a grant is held, since " + held.why()));
           }
         };
-    Standing standing =
-        new Standing(
+    SourceFacts facts =
+        new SourceFacts(
             (id, grant) -> askedForLonger.contains(new Asked(id, grant)),
             changed::contains,
-            Standing.Source.WRITES,
+            SourceFacts.Source.WRITES,
             false);
-    return run(new Reconciler(client, mode, standing, outcome, entry), versions);
+    return run(new Reconciler(client, mode, facts, outcome, entry), versions);
   }
 
   private Reconciler run(Reconciler reconciler, List<Given> given) {

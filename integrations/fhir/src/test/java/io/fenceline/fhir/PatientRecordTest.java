@@ -32,7 +32,7 @@ class PatientRecordTest {
                       "/policyRule={'coding':[{'system':'http://terminology.hl7.org/CodeSystem/v3-ActCode','code':'OPTOUT'}]}")),
               ConsentReader.Envelope.NONE);
   private final PatientRecord known =
-      PatientRecord.EMPTY.with(List.of(consent), Standing.NONE, NOW);
+      PatientRecord.EMPTY.with(List.of(consent), SourceFacts.NONE, NOW);
 
   @Test
   void storedRecordsOpenWholeAndALaterFormatIsRefused() {
@@ -46,8 +46,8 @@ class PatientRecordTest {
   @Test
   void onlyADeletionFromAPartOfAnExportNeedsTheThirdFormat() {
     Consent deletion = Consent.empty(consent.id(), "", consent.version(), false);
-    Standing part =
-        new Standing((id, grant) -> false, id -> false, Standing.Source.LACKS_PAGES, false);
+    SourceFacts part =
+        new SourceFacts((id, grant) -> false, id -> false, SourceFacts.Source.LACKS_PAGES, false);
     IdRecord deleted = IdRecord.EMPTY.with(deletion, part);
     assertThat(RecordStore.encode(deleted)).startsWith("3:");
     assertThat(RecordStore.decode(RecordStore.encode(deleted), IdRecord.class)).isEqualTo(deleted);
@@ -62,6 +62,6 @@ class PatientRecordTest {
     PatientRecord restored = known.afterRestore(NOW);
     assertThat(restored.inEffect(NOW)).flatMap(Consent::permits).isEmpty();
     assertThat(restored.inEffect(NOW)).flatMap(Consent::denials).isEqualTo(consent.denials());
-    assertThat(restored.with(List.of(consent), Standing.NONE, NOW)).isEqualTo(known);
+    assertThat(restored.with(List.of(consent), SourceFacts.NONE, NOW)).isEqualTo(known);
   }
 }

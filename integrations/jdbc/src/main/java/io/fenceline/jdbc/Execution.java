@@ -328,7 +328,7 @@ final class Execution {
     }
     vouched = null;
     if (Observing.isOn()) {
-      Rehearsal.once(session, sql, request, this::planOf);
+      StatementPreview.once(session, sql, request, this::planOf);
     }
     StatementCheck check = newCheck(request, new Study());
     String forbid = forbidsCommit() ? session.transaction().forbidCommit() : "";

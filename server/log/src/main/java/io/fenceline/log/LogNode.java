@@ -67,7 +67,7 @@ public final class LogNode implements Service, AutoCloseable {
   public static final String MEMBER_TURN = Ledger.MEMBER_TURN;
 
   /** Removes a setting that is never set. Its entry only marks a moment in the log. */
-  private static final Call MARK =
+  private static final Call NO_OP =
       Call.newBuilder()
           .setRequest(Request.newBuilder().setSetting(SettingRequest.newBuilder().setKey("mark")))
           .build();
@@ -316,7 +316,7 @@ public final class LogNode implements Service, AutoCloseable {
   public CompletableFuture<Path> backUp(boolean withArchive) {
     return repair
         .sought()
-        .thenCompose(_ -> mark())
+        .thenCompose(_ -> commitNoOp())
         .thenComposeAsync(_ -> state.backUp(publicKey, withArchive), host.thread());
   }
 
@@ -389,15 +389,15 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   /** Completes once this node holds an entry that was put in order after this call. */
-  private CompletableFuture<Void> mark() {
-    return call(MARK.toBuilder())
+  private CompletableFuture<Void> commitNoOp() {
+    return call(NO_OP.toBuilder())
         .thenCompose(reply -> history().held(succeeded(reply).getAnswer().getEvent()))
         .thenCompose(_ -> catchUp());
   }
 
   /** The log takes no snapshot unless an entry has come since the last. */
   private CompletableFuture<Void> snapshotNow() {
-    return mark().thenCompose(_ -> log.compact());
+    return commitNoOp().thenCompose(_ -> log.compact());
   }
 
   private boolean withdrawn(String credential) {

@@ -19,7 +19,7 @@ import java.util.function.LongPredicate;
  * call.
  */
 final class LoggedWithdrawals {
-  private static final byte[] MARK = Ledger.WITHDRAWN.getBytes(UTF_8);
+  private static final byte[] PREFIX = Ledger.WITHDRAWN.getBytes(UTF_8);
   private static final int MAX_ENTRY_BYTES = 2 * Limits.SETTING_BYTES;
 
   private final Map<String, Long> indexById = new ConcurrentHashMap<>();
@@ -30,13 +30,13 @@ final class LoggedWithdrawals {
     }
     byte[] bytes = new byte[entry.remaining()];
     entry.duplicate().get(bytes);
-    if (Bytes.indexOf(bytes, MARK) < 0) {
+    if (Bytes.indexOf(bytes, PREFIX) < 0) {
       return;
     }
     try {
       SettingRequest setting = LogEntry.parseFrom(bytes).getRequest().getRequest().getSetting();
       if (setting.getKey().startsWith(Ledger.WITHDRAWN) && !setting.getValue().isEmpty()) {
-        indexById.merge(setting.getKey().substring(MARK.length), index, Math::max);
+        indexById.merge(setting.getKey().substring(PREFIX.length), index, Math::max);
       }
     } catch (InvalidProtocolBufferException _) {
       // Such an entry stops the node if it is ever applied.

@@ -45,7 +45,7 @@ final class LeaderTransfer {
   private final JRaftNode jraft;
   private final Peers peers;
   private final PeerProbes probes;
-  private final Standing standing;
+  private final Candidacy candidacy;
   private @Nullable Long unfitSinceNanos;
   private final AtomicReference<List<String>> offeredTo = new AtomicReference<>(List.of());
 
@@ -54,12 +54,13 @@ final class LeaderTransfer {
 
   private boolean mustInsist;
 
-  LeaderTransfer(Member self, JRaftNode jraft, Peers peers, PeerProbes probes, Standing standing) {
+  LeaderTransfer(
+      Member self, JRaftNode jraft, Peers peers, PeerProbes probes, Candidacy candidacy) {
     this.self = self;
     this.jraft = jraft;
     this.peers = peers;
     this.probes = probes;
-    this.standing = standing;
+    this.candidacy = candidacy;
   }
 
   /** Any thread may call. It counts for one try. */
@@ -79,7 +80,7 @@ final class LeaderTransfer {
     // A successor that needs this node's vote must first have all of its entries.
     mustInsist = faulty && (dispensable || syncedIndex(successor) >= jraft.syncedIndex());
     if (faulty) {
-      standing.resigned(verdict.ground());
+      candidacy.resigned(verdict.ground());
     }
     offerTo(List.of(successor.name()));
     LOG.atLevel(faulty ? Level.WARN : Level.INFO)
@@ -155,7 +156,7 @@ final class LeaderTransfer {
         comparing(
             Functions.forMap(prospects),
             comparing(Prospects::getReluctant)
-                .thenComparing(each -> !standing.isLeadingSite(each.getSite()))));
+                .thenComparing(each -> !candidacy.isLeadingSite(each.getSite()))));
     return fit;
   }
 

@@ -93,7 +93,7 @@ final class PeerProbes {
   private final DiskMonitor disk;
   private final AdaptiveTimeout timeout;
   private final Replica replica;
-  private final Standing standing;
+  private final Candidacy candidacy;
   private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private final Cache<String, Boolean> resigned =
@@ -117,8 +117,8 @@ final class PeerProbes {
       DiskMonitor disk,
       AdaptiveTimeout timeout,
       Replica replica,
-      Standing standing) {
-    this.standing = standing;
+      Candidacy candidacy) {
+    this.candidacy = candidacy;
     this.replica = replica;
     this.timeout = timeout;
     this.readNanos = System.nanoTime() - RECENT_NANOS;
@@ -235,7 +235,7 @@ final class PeerProbes {
     return new Election.Report(
         jraft.syncedLogEnd(),
         ownTrouble() == null && !ownProspects().getReluctant(),
-        standing.isLeadingSite(standing.site()),
+        candidacy.isLeadingSite(candidacy.site()),
         0,
         0,
         0);
@@ -250,7 +250,7 @@ final class PeerProbes {
     return new Election.Report(
         logEndOf(probe),
         probe.getTrouble().isEmpty() && !probe.getProspects().getReluctant(),
-        standing.isLeadingSite(probe.getProspects().getSite()),
+        candidacy.isLeadingSite(probe.getProspects().getSite()),
         NANOSECONDS.toMillis(answer.reading().askedNanos()),
         NANOSECONDS.toMillis(answer.reading().answeredNanos()),
         answer.roundTrip().longMillis());
@@ -318,13 +318,13 @@ final class PeerProbes {
   }
 
   private Prospects ownProspects() {
-    return standing.prospects(isBehind());
+    return candidacy.prospects(isBehind());
   }
 
   private List<String> warnings() {
     List<String> warnings = new ArrayList<>(replica.warnings());
-    standing.probation().ifPresent(warnings::add);
-    if (!standing.site().isEmpty() && Sites.dominates(standing.site(), sites())) {
+    candidacy.probation().ifPresent(warnings::add);
+    if (!candidacy.site().isEmpty() && Sites.dominates(candidacy.site(), sites())) {
       warnings.add("its site holds a majority of the nodes");
     }
     return warnings;
@@ -337,7 +337,7 @@ final class PeerProbes {
 
   private String site(Member member) {
     if (member.equals(self.member())) {
-      return standing.site();
+      return candidacy.site();
     }
     LastReply answer = heard.get(member);
     return answer == null ? "" : answer.probe().getProspects().getSite();
@@ -345,8 +345,8 @@ final class PeerProbes {
 
   /** Whether another node has applied so much more that it would take office far sooner. */
   boolean isBehind() {
-    long limit = standing.appliedIndex() + BEHIND_ENTRIES;
-    return standing.lagMillis() > BEHIND_MILLIS
+    long limit = candidacy.appliedIndex() + BEHIND_ENTRIES;
+    return candidacy.lagMillis() > BEHIND_MILLIS
         || heard.values().stream()
             .anyMatch(
                 each -> isRecent(each) && each.probe().getProspects().getAppliedIndex() > limit);

@@ -185,14 +185,14 @@ public final class RaftLog implements ReplicatedLog {
             new RecoveryNode(jraft, peers, directory, timeout, trust, replica, acquaintance),
             millis);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
-    Standing standing = new Standing(options, driver::appliedIndex, millis);
+    Candidacy candidacy = new Candidacy(options, driver::appliedIndex, millis);
     probes =
         new PeerProbes(
-            self, options, jraft, peers, gate, mark, images, disk, timeout, replica, standing);
+            self, options, jraft, peers, gate, mark, images, disk, timeout, replica, candidacy);
     election =
         new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
     compactor = new Compactor(options, jraft, driver, sender, storage.log());
-    leaderTransfer = new LeaderTransfer(self.member(), jraft, peers, probes, standing);
+    leaderTransfer = new LeaderTransfer(self.member(), jraft, peers, probes, candidacy);
     PauseShare pauses = new PauseShare();
     service =
         new ServiceWatch(
@@ -202,7 +202,7 @@ public final class RaftLog implements ReplicatedLog {
             probes,
             proposals,
             driver,
-            standing,
+            candidacy,
             pauses,
             new ThreadPace(replica.thread()),
             disk,

@@ -52,7 +52,7 @@ final class ServiceWatch {
   private final PeerProbes probes;
   private final Proposals proposals;
   private final ReplicaDriver driver;
-  private final Standing standing;
+  private final Candidacy candidacy;
   private final PauseShare pauses;
   private final ThreadPace core;
   private final Lap reads = new Lap();
@@ -77,7 +77,7 @@ final class ServiceWatch {
       PeerProbes probes,
       Proposals proposals,
       ReplicaDriver driver,
-      Standing standing,
+      Candidacy candidacy,
       PauseShare pauses,
       ThreadPace core,
       DiskMonitor disk,
@@ -89,7 +89,7 @@ final class ServiceWatch {
     this.probes = probes;
     this.proposals = proposals;
     this.driver = driver;
-    this.standing = standing;
+    this.candidacy = candidacy;
     this.pauses = pauses;
     this.core = core;
     this.disk = disk;
@@ -118,7 +118,7 @@ final class ServiceWatch {
     steppedMillis = nowMillis;
     pauses.woke(PERIOD_MILLIS, gapMillis);
     core.look(gapMillis);
-    standing.delays(
+    candidacy.delays(
         Longs.max(core.task().millis(), driver.applyMillis(), disk.writeMillis()), gapMillis);
     if (term != jraft.term()) {
       term = jraft.term();
@@ -141,9 +141,9 @@ final class ServiceWatch {
     Optional.ofNullable(leader)
         .flatMap(probes::recent)
         .ifPresent(its ->
-            standing.followed(
+            candidacy.followed(
                 Math.min(gapMillis, LONGEST_STEP_MILLIS), its.getProspects().getAppliedIndex()));
-    standing.waitsForLeader(
+    candidacy.waitsForLeader(
         term,
         leader != null && probes.answersEchoes(leader) ? echo(leader, Lane.MESSAGES) : Wait.NONE);
   }
@@ -216,7 +216,7 @@ final class ServiceWatch {
         inward.longer(echo(member, Lane.ENTRIES)).longer(echo(member, Lane.MESSAGES)),
         its.getDelayMillis(),
         fit && !its.getReluctant(),
-        standing.yieldsTo(its.getSite()));
+        candidacy.yieldsTo(its.getSite()));
   }
 
   private Wait echo(Member to, Lane lane) {

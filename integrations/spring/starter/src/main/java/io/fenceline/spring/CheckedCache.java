@@ -1,7 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Standing;
+import io.fenceline.data.CacheVerdict;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -88,11 +88,11 @@ final class CheckedCache implements Cache {
       // Any other cache is given only values that have no tickets.
       return takesEntries() ? null : found;
     }
-    Standing standing = reads.standingOf(entry.tickets());
-    if (standing == Standing.DEAD || entry.hasChanged().getAsBoolean()) {
+    CacheVerdict standing = reads.standingOf(entry.tickets());
+    if (standing == CacheVerdict.DEAD || entry.hasChanged().getAsBoolean()) {
       cache.evictIfPresent(key);
       return null;
-    } else if (standing == Standing.HELD) {
+    } else if (standing == CacheVerdict.HELD) {
       // The ticket may be another patient's, whom the same work had read.
       return null;
     }

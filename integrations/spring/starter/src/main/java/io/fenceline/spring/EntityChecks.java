@@ -1,6 +1,6 @@
 package io.fenceline.spring;
 
-import io.fenceline.data.Standing;
+import io.fenceline.data.CacheVerdict;
 import io.fenceline.guard.Refused;
 import jakarta.persistence.EntityManagerFactory;
 import org.hibernate.CacheMode;
@@ -136,7 +136,7 @@ final class EntityChecks
   }
 
   private void evictIfDead(GuardedEntity entity, Object id) {
-    if (reads.standingOf(entity.tickets()) == Standing.DEAD) {
+    if (reads.standingOf(entity.tickets()) == CacheVerdict.DEAD) {
       factory.getCache().evictEntityData(entity.getClass(), id);
     }
   }

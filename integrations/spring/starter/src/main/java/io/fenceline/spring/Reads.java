@@ -1,7 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Standing;
+import io.fenceline.data.CacheVerdict;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
@@ -39,8 +39,8 @@ final class Reads implements AutoCloseable {
     watch.close();
   }
 
-  Standing standingOf(List<Ticket> tickets) {
-    return tickets.isEmpty() ? Standing.PLAUSIBLE : Standing.of(guard, tickets);
+  CacheVerdict standingOf(List<Ticket> tickets) {
+    return tickets.isEmpty() ? CacheVerdict.PLAUSIBLE : CacheVerdict.of(guard, tickets);
   }
 
   /** The thread keeps what a transaction has handled, though no work around it remembers that. */

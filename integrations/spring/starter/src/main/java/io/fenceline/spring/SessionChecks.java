@@ -3,7 +3,7 @@ package io.fenceline.spring;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Standing;
+import io.fenceline.data.CacheVerdict;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
@@ -122,7 +122,7 @@ final class SessionChecks extends HttpServletRequestWrapper {
     if (tickets.isEmpty()) {
       return;
     }
-    if (Standing.of(guard, tickets) == Standing.DEAD) {
+    if (CacheVerdict.of(guard, tickets) == CacheVerdict.DEAD) {
       session.removeAttribute(name);
       forgetTickets(session, name);
       return;

@@ -16,9 +16,9 @@ import io.fenceline.client.SweepStart;
 import io.fenceline.history.ErasureReports;
 import io.fenceline.log.ledger.Stores;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.DatedRevoke;
 import io.fenceline.protocol.pb.ErasureQuery;
 import io.fenceline.protocol.pb.Request;
-import io.fenceline.protocol.pb.RevokeMark;
 import io.fenceline.protocol.pb.StoreReport;
 import io.fenceline.protocol.pb.StoreRequest;
 import io.fenceline.protocol.pb.StoreRequest.Action;
@@ -145,20 +145,20 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
       }
       return receipts
           .compact(call, fields.number("receipt", 1, Long.MAX_VALUE))
-          .map(receipt -> query.addMarks(RevokeMarks.mark(requireRevoke(receipt))));
+          .map(receipt -> query.addRevokes(RevokeFinder.dated(requireRevoke(receipt))));
     }
-    var marks =
-        new RevokeMarks(receipts.history(), ofCase.orElse(null), receipts.history().position());
-    return call.offload(workers, marks::last)
+    var revokes =
+        new RevokeFinder(receipts.history(), ofCase.orElse(null), receipts.history().position());
+    return call.offload(workers, revokes::last)
         .compose(last -> {
           if (last.isEmpty() && ofCase.isPresent()) {
             throw NOT_FOUND.because("no revoke is of this case; a case must be spelled exactly");
           }
           return last.isEmpty()
               ? Future.succeededFuture(query)
-              : ask(call, query.clone().addMarks(last.get()))
-                  .compose(
-                      now -> call.offload(workers, () -> marked(query, marks, last.get(), now)));
+              : ask(call, query.clone().addRevokes(last.get()))
+                  .compose(now ->
+                      call.offload(workers, () -> withFirsts(query, revokes, last.get(), now)));
         });
   }
 
@@ -173,18 +173,18 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
   /**
    * A store's time runs from the oldest revoke that it has not stated, however long a case lasts.
    */
-  private static ErasureQuery.Builder marked(
-      ErasureQuery.Builder query, RevokeMarks marks, RevokeMark last, Answer now) {
-    SortedMap<Long, RevokeMark> found = new TreeMap<>(Map.of(last.getId(), last));
+  private static ErasureQuery.Builder withFirsts(
+      ErasureQuery.Builder query, RevokeFinder revokes, DatedRevoke last, Answer now) {
+    SortedMap<Long, DatedRevoke> found = new TreeMap<>(Map.of(last.getId(), last));
     now.getErasures().getStoresList().stream()
         .map(store -> store.getStatement().getThrough())
         .filter(through -> through < last.getId())
         .distinct()
-        .forEach(
-            through -> marks.firstAfter(through).ifPresent(mark -> found.put(mark.getId(), mark)));
+        .forEach(through ->
+            revokes.firstAfter(through).ifPresent(first -> found.put(first.getId(), first)));
     // The first also shows which stores were retired before any of them.
-    marks.firstAfter(0).ifPresent(mark -> found.put(mark.getId(), mark));
-    return query.addAllMarks(found.values());
+    revokes.firstAfter(0).ifPresent(first -> found.put(first.getId(), first));
+    return query.addAllRevokes(found.values());
   }
 
   private Future<Reply> proven(ApiCall call, long event) {

@@ -68,7 +68,7 @@ final class Fleet {
   private Placement placement = Placement.of("", List.of(), 0, List.of());
   private long followerFedNanos;
   private long advisedNanos;
-  private boolean owesMark;
+  private boolean owesSample;
   private String knownLeader = "";
   private long knownTerm;
   private long lastChoresNanos;
@@ -156,11 +156,11 @@ final class Fleet {
     if (agents.feeds().hasPrimaries()) {
       meters.applied(ledger.position(), nowNanos);
     }
-    if (advice.getFollowersFeed() && SlowFollower.isMark(ledger)) {
+    if (advice.getFollowersFeed() && SlowFollower.isSample(ledger)) {
       if (knownLeader.equals(self)) {
-        adviser.marked(ledger.position(), nowNanos);
+        adviser.sampled(ledger.position(), nowNanos);
       } else {
-        owesMark = true;
+        owesSample = true;
       }
     }
   }
@@ -201,10 +201,10 @@ final class Fleet {
     } else {
       forwarder.step(answeredThrough, nowNanos);
     }
-    if (owesMark && hasLeaderOfThisRelease() && !knownLeader.equals(self)) {
+    if (owesSample && hasLeaderOfThisRelease() && !knownLeader.equals(self)) {
       versions.send(knownLeader, PeerMessage.newBuilder().setReached(ledger.position()));
     }
-    owesMark = false;
+    owesSample = false;
     clocks.step(agents.links(), knownLeader.isEmpty() || knownLeader.equals(self), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The leader's verdict on which follower, if any, applies revokes too late to feed hosts.
  *
  * <p>A commit waits only for the quicker followers, but a receipt waits for every one that feeds a
- * host. So followers tell the leader when they have applied a <em>mark</em>, which is about one
- * batch of revokes in eight. Marks follow from the revokes' digest, so a follower's own stalls
+ * host. So followers tell the leader when they have applied a <em>sample</em>, which is about one
+ * batch of revokes in eight. Samples follow from the revokes' digest, so a follower's own stalls
  * cannot choose them.
  *
  * <p>A verdict moves hosts, so there is one at a time, and it stands for {@link #PROBATION_NANOS}
@@ -32,11 +32,11 @@ public final class SlowFollower {
 
   private static final int FEWEST_ROUND_TRIPS = 5;
 
-  /** A mark counts as at most this late, so that one pause moves no host. */
+  /** A sample counts as at most this late, so that one pause moves no host. */
   private static final long MOST_LATE_NANOS = MILLISECONDS.toNanos(8);
 
-  /** Lateness is a mean over about so many marks. */
-  private static final int MARKS = 32;
+  /** Lateness is a mean over about so many samples. */
+  private static final int SAMPLES = 32;
 
   /** A follower is slow at one and a half times the lateness of its peer, and this much more. */
   private static final long MARGIN_NANOS = 400_000;
@@ -44,36 +44,36 @@ public final class SlowFollower {
   /** It must then be less late than that, or unmeasured, for this long to get its hosts back. */
   private static final long PROBATION_NANOS = MILLISECONDS.toNanos(15_000);
 
-  private record Mark(long position, long nanos) {}
+  private record Sample(long position, long nanos) {}
 
   private static final class Follower {
     final Queue<Long> roundTrips = EvictingQueue.create(ROUND_TRIPS);
-    final Deque<Mark> unreached = new ArrayDeque<>();
+    final Deque<Sample> unreached = new ArrayDeque<>();
     long distanceNanos;
     long reached;
 
-    /** What its marks take on average. */
+    /** What its samples take on average. */
     long detourNanos;
 
     void add(long tookNanos) {
-      detourNanos += (Math.min(tookNanos, distanceNanos + MOST_LATE_NANOS) - detourNanos) / MARKS;
+      detourNanos += (Math.min(tookNanos, distanceNanos + MOST_LATE_NANOS) - detourNanos) / SAMPLES;
     }
   }
 
   private final GatherMeters meters;
   private final Map<String, Follower> followers = new TreeMap<>();
-  private long markedNanos;
+  private long sampledNanos;
   private @Nullable String slow;
   private long slowNanos;
 
   public SlowFollower(GatherMeters meters, long nowNanos) {
     this.meters = meters;
-    markedNanos = nowNanos - PROBATION_NANOS;
-    slowNanos = markedNanos;
+    sampledNanos = nowNanos - PROBATION_NANOS;
+    slowNanos = sampledNanos;
   }
 
-  /** Whether the revokes that the ledger has just applied are a mark. */
-  public static boolean isMark(Ledger ledger) {
+  /** Whether the revokes that the ledger has just applied are a sample. */
+  public static boolean isSample(Ledger ledger) {
     return (ledger.recent().digest() & 0x700) == 0;
   }
 
@@ -85,10 +85,10 @@ public final class SlowFollower {
     }
   }
 
-  /** The leader has applied a mark. */
-  public void marked(long position, long nowNanos) {
-    boolean afresh = nowNanos - markedNanos >= PROBATION_NANOS;
-    markedNanos = nowNanos;
+  /** The leader has applied a sample. */
+  public void sampled(long position, long nowNanos) {
+    boolean afresh = nowNanos - sampledNanos >= PROBATION_NANOS;
+    sampledNanos = nowNanos;
     for (Follower follower : followers.values()) {
       if (afresh) {
         // Or each lone revoke would bring the verdict of the last storm back.
@@ -98,9 +98,9 @@ public final class SlowFollower {
       if (follower.reached >= position) {
         follower.add(0);
       } else {
-        follower.unreached.addLast(new Mark(position, nowNanos));
+        follower.unreached.addLast(new Sample(position, nowNanos));
       }
-      if (follower.unreached.size() > MARKS) {
+      if (follower.unreached.size() > SAMPLES) {
         follower.add(nowNanos - follower.unreached.removeFirst().nanos());
       }
     }
@@ -124,14 +124,14 @@ public final class SlowFollower {
       long worstNanos = 0;
       for (String node : feeding) {
         long excessNanos = excessNanos(node, placement);
-        if (excessNanos > worstNanos && nowNanos - markedNanos < PROBATION_NANOS) {
+        if (excessNanos > worstNanos && nowNanos - sampledNanos < PROBATION_NANOS) {
           worstNanos = excessNanos;
           slow = node;
         }
       }
     }
     if (slow != null && excessNanos(slow, placement) > 0) {
-      slowNanos = markedNanos;
+      slowNanos = sampledNanos;
     }
     return Optional.ofNullable(slow);
   }

@@ -12,7 +12,7 @@ import io.fenceline.protocol.pb.ConfirmRequest;
 import io.fenceline.protocol.pb.EarlierKey;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
-import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.HoldStub;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.RecoveredApp;
 import io.fenceline.protocol.pb.RecoveredGrant;
@@ -221,7 +221,7 @@ record Confirmations(
   }
 
   private long record(ConfirmRequest request, int confirmed, Moment ordered) {
-    HoldMark hold = recoveries.mark();
+    HoldStub hold = recoveries.stub();
     Revoked.Builder event =
         revokes
             .next(request.getRequester(), ordered, ordered)

@@ -12,7 +12,7 @@ import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.GrantState.Refusal;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.HeldItems;
-import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.HoldStub;
 import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
@@ -133,7 +133,7 @@ final class Grants {
                 .build();
         List<Integer> spellings = epochs.find(patient, named);
         boolean undated = epochs.isLive(grant) && grant.getGrantedMillis() == 0;
-        HoldMark hold = holdOver(patient, named);
+        HoldStub hold = holdOver(patient, named);
         listed.add(
             ListedGrant.newBuilder()
                 .setApp(named.getApp())
@@ -297,7 +297,7 @@ final class Grants {
     if (isUsedUp(expectedEpoch)) {
       return Refusal.REFUSAL_USED_UP;
     }
-    if (keepsRefusals() && HoldMarks.isWithdrawal(holds.over(patient, target))) {
+    if (keepsRefusals() && HoldIndex.isWithdrawal(holds.over(patient, target))) {
       return Refusal.REFUSAL_HELD;
     }
     Integer place = live(patient, places);
@@ -363,16 +363,16 @@ final class Grants {
       GrantRow grant = patient.get(place);
       state.setEndsMicros(grant.getEndsMicros()).setTicket(epochs.ticket(grant));
     }
-    HoldMark hold = holdOver(patient, target);
+    HoldStub hold = holdOver(patient, target);
     return state.setHold(hold.getId()).setHoldCase(hold.getCaseReference()).build();
   }
 
-  private HoldMark holdOver(Patient patient, Target grant) {
-    HoldMark hold = holds.over(patient, grant);
+  private HoldStub holdOver(Patient patient, Target grant) {
+    HoldStub hold = holds.over(patient, grant);
     return hold != null
         ? hold
         : Objects.requireNonNullElse(
-            recoveries.over(patient, grant), HoldMark.getDefaultInstance());
+            recoveries.over(patient, grant), HoldStub.getDefaultInstance());
   }
 
   private @Nullable Integer live(Patient patient, List<Integer> places) {

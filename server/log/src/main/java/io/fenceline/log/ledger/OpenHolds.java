@@ -8,8 +8,8 @@ import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClosedHold;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Hold;
-import io.fenceline.protocol.pb.HoldMark;
 import io.fenceline.protocol.pb.HoldQuery;
+import io.fenceline.protocol.pb.HoldStub;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
@@ -35,7 +35,7 @@ public final class OpenHolds {
 
   private final Rows rows;
   private final HeadRow.Builder head;
-  private final HoldMarks ofApps = new HoldMarks();
+  private final HoldIndex ofApps = new HoldIndex();
 
   /** No open hold has a lower id. Starting here spares the store a walk over deleted rows. */
   private long leastId;
@@ -45,7 +45,7 @@ public final class OpenHolds {
   OpenHolds(Rows rows, HeadRow.Builder head) {
     this.rows = rows;
     this.head = head;
-    rows.scan(Rows.APP_HOLD, HoldMark.parser(), ofApps::add);
+    rows.scan(Rows.APP_HOLD, HoldStub.parser(), ofApps::add);
   }
 
   public HoldsStage stage() {
@@ -122,7 +122,7 @@ public final class OpenHolds {
   /** A withdrawal's day must not be counted from a time that is too early. */
   Hold timed(Hold hold, Moment accepted) {
     return RowsVersion.entries(head) >= FIRST_VERSION_OF_PLACED_BY
-            && HoldMarks.isWithdrawal(HoldMarks.of(hold))
+            && HoldIndex.isWithdrawal(HoldIndex.of(hold))
         ? hold.toBuilder()
             .setPlacedByMicros(
                 Math.max(
@@ -140,25 +140,25 @@ public final class OpenHolds {
         .toList();
   }
 
-  HoldMarks ofApps() {
+  HoldIndex ofApps() {
     return ofApps;
   }
 
   /** An open hold that covers this grant of the patient, or null. */
-  @Nullable HoldMark over(Patient patient, Target grant) {
-    HoldMark ofApp = ofApps.over(grant.getApp(), "");
-    HoldMark ofPatient = patient.holdOver(grant.getApp(), grant.getScope());
-    return ofApp == null || HoldMarks.isWithdrawal(ofPatient) ? ofPatient : ofApp;
+  @Nullable HoldStub over(Patient patient, Target grant) {
+    HoldStub ofApp = ofApps.over(grant.getApp(), "");
+    HoldStub ofPatient = patient.holdOver(grant.getApp(), grant.getScope());
+    return ofApp == null || HoldIndex.isWithdrawal(ofPatient) ? ofPatient : ofApp;
   }
 
   /** Answers with an open hold among these that differs from this one only in its id and time. */
-  boolean answersWithTwin(Hold wanted, HoldMarks among, Answer.Builder answer) {
+  boolean answersWithTwin(Hold wanted, HoldIndex among, Answer.Builder answer) {
     if (RowsVersion.entries(head) < FIRST_VERSION_OF_TWINS) {
       return false;
     }
     OptionalLong twin =
         among
-            .idsLike(HoldMarks.of(wanted))
+            .idsLike(HoldIndex.of(wanted))
             .limit(Limits.HOLDS_PER_PATIENT)
             .filter(id -> asAsked(requireNonNull(get(id))).equals(asAsked(wanted)))
             .findFirst();
@@ -180,8 +180,8 @@ public final class OpenHolds {
   }
 
   void openOfApp(Hold hold) {
-    ofApps.add(HoldMarks.of(hold));
-    rows.put(key(Rows.APP_HOLD, hold.getId()), HoldMarks.of(hold));
+    ofApps.add(HoldIndex.of(hold));
+    rows.put(key(Rows.APP_HOLD, hold.getId()), HoldIndex.of(hold));
     store(hold);
   }
 
@@ -189,17 +189,17 @@ public final class OpenHolds {
     if (hold.getTarget().getPatient().isEmpty()) {
       openOfApp(hold);
     } else {
-      patient.addHold(HoldMarks.of(hold));
+      patient.addHold(HoldIndex.of(hold));
       store(hold);
     }
   }
 
   void close(Hold hold, Patient patient, ClosedHold how) {
     if (hold.getTarget().getPatient().isEmpty()) {
-      ofApps.remove(HoldMarks.of(hold));
+      ofApps.remove(HoldIndex.of(hold));
       rows.delete(key(Rows.APP_HOLD, hold.getId()));
     } else {
-      patient.removeHold(HoldMarks.of(hold));
+      patient.removeHold(HoldIndex.of(hold));
     }
     rows.delete(key(Rows.OPEN_HOLD, hold.getId()));
     rows.put(key(Rows.CLOSED_HOLD, hold.getId()), how);

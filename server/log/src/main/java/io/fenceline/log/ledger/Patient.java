@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantRow;
-import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.HoldStub;
 import io.fenceline.protocol.pb.PatientRow;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class Patient {
   private @Nullable Integer loadAsRead;
 
   /** Null unless it has or had open holds, as few do. */
-  private @Nullable HoldMarks holds;
+  private @Nullable HoldIndex holds;
 
   private boolean earlyRevokes;
   private boolean canonical = true;
@@ -146,7 +146,7 @@ final class Patient {
 
   int load() {
     int holdBytes =
-        holds == null ? 0 : holds.all().stream().mapToInt(HoldMark::getSerializedSize).sum();
+        holds == null ? 0 : holds.all().stream().mapToInt(HoldStub::getSerializedSize).sum();
     return RequestCosts.of(size() + holdCount(), scopeBytes() + holdBytes);
   }
 
@@ -156,27 +156,27 @@ final class Patient {
 
   /** The ids of its open holds. */
   LongStream holdIds() {
-    return holds == null ? LongStream.empty() : holds.all().stream().mapToLong(HoldMark::getId);
+    return holds == null ? LongStream.empty() : holds.all().stream().mapToLong(HoldStub::getId);
   }
 
   /** An open hold that names this patient and covers that grant, or null. */
-  @Nullable HoldMark holdOver(String app, String scope) {
+  @Nullable HoldStub holdOver(String app, String scope) {
     return holds == null ? null : holds.over(app, scope);
   }
 
-  void addHold(HoldMark mark) {
+  void addHold(HoldStub stub) {
     loadAsRead = loadAsRead == null ? load() : loadAsRead;
-    holds().add(mark);
+    holds().add(stub);
     changed = true;
   }
 
-  void removeHold(HoldMark mark) {
-    holds().remove(mark);
+  void removeHold(HoldStub stub) {
+    holds().remove(stub);
     changed = true;
   }
 
-  HoldMarks holds() {
-    holds = holds == null ? new HoldMarks() : holds;
+  HoldIndex holds() {
+    holds = holds == null ? new HoldIndex() : holds;
     return holds;
   }
 

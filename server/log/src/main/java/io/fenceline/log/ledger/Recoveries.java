@@ -11,7 +11,7 @@ import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.pb.EarlierKey;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HeadRow;
-import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.HoldStub;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.RecoveryState;
 import io.fenceline.protocol.pb.RecoveryStateOrBuilder;
@@ -280,7 +280,7 @@ public final class Recoveries {
         requests
             .next(REQUESTER, at, at)
             .setAction(Revoked.Action.ACTION_HOLD)
-            .setCaseReference(mark().getCaseReference())
+            .setCaseReference(stub().getCaseReference())
             .setReason("the log lost its majority");
     event.addItemsBuilder().setEnded(0).setCovered(count).setKnown(true);
     requests.recent().endRevoke(at.getLatestMicros());
@@ -346,7 +346,7 @@ public final class Recoveries {
   }
 
   /** The recovery's hold, if it covers this grant of the patient. */
-  @Nullable HoldMark over(Patient patient, Target grant) {
+  @Nullable HoldStub over(Patient patient, Target grant) {
     if (!head.hasRecovery()) {
       return null;
     }
@@ -357,12 +357,12 @@ public final class Recoveries {
                 && epochs.find(patient, grant).stream()
                     .map(patient::get)
                     .anyMatch(this::isUnconfirmed));
-    return covers ? mark() : null;
+    return covers ? stub() : null;
   }
 
-  HoldMark mark() {
+  HoldStub stub() {
     long id = head.getRecoveryOrBuilder().getStatement().getId();
-    return HoldMark.newBuilder().setId(id).setCaseReference("recovery-" + id).build();
+    return HoldStub.newBuilder().setId(id).setCaseReference("recovery-" + id).build();
   }
 
   boolean isUnconfirmed(GrantRow grant) {

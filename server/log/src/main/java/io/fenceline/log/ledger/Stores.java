@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.DatedRevoke;
 import io.fenceline.protocol.pb.ErasureQuery;
 import io.fenceline.protocol.pb.ErasureStatement;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
-import io.fenceline.protocol.pb.RevokeMark;
 import io.fenceline.protocol.pb.StoreReport;
 import io.fenceline.protocol.pb.StoreRequest;
 import io.fenceline.protocol.pb.StoreRow;
@@ -81,31 +81,32 @@ public final class Stores {
   }
 
   StoreReport.Builder report(ErasureQuery query, long nowMicros) {
-    NavigableMap<Long, Long> marks = new TreeMap<>();
-    for (RevokeMark mark : query.getMarksList()) {
-      marks.put(mark.getId(), mark.getAcceptedMicros());
+    NavigableMap<Long, Long> revokes = new TreeMap<>();
+    for (DatedRevoke revoke : query.getRevokesList()) {
+      revokes.put(revoke.getId(), revoke.getAcceptedMicros());
     }
     StoreReport.Builder report =
         StoreReport.newBuilder()
             .setCaseReference(query.getCaseReference())
-            .setThrough(marks.isEmpty() ? 0 : marks.lastKey())
+            .setThrough(revokes.isEmpty() ? 0 : revokes.lastKey())
             .setAtMicros(nowMicros);
     String only = query.getStore();
     for (StoreRow row : (only.isEmpty() ? stores : stores.subMap(only, only + '\0')).values()) {
       // Retiring a store must not hide that it never erased what it held.
       boolean retiredBefore =
           row.getRetiredMicros() != 0
-              && (marks.isEmpty() || row.getRetiredMicros() < marks.firstEntry().getValue());
+              && (revokes.isEmpty() || row.getRetiredMicros() < revokes.firstEntry().getValue());
       if (!retiredBefore) {
         report.addStores(
-            standing(row, marks, report.getThrough()).setMark(only.isEmpty() ? "" : row.getMark()));
+            standing(row, revokes, report.getThrough())
+                .setMark(only.isEmpty() ? "" : row.getMark()));
       }
     }
     return report;
   }
 
   private static StoreStanding.Builder standing(
-      StoreRow row, NavigableMap<Long, Long> marks, long through) {
+      StoreRow row, NavigableMap<Long, Long> revokes, long through) {
     StoreStanding.Builder standing =
         StoreStanding.newBuilder()
             .setName(row.getName())
@@ -120,7 +121,7 @@ public final class Stores {
               .findFirst()
               .orElse(row.getLatest()));
     }
-    Map.Entry<Long, Long> oldest = marks.higherEntry(row.getLatest().getThrough());
+    Map.Entry<Long, Long> oldest = revokes.higherEntry(row.getLatest().getThrough());
     if (oldest != null) {
       standing.setDueMicros(
           Math.max(oldest.getValue(), row.getDeclaredMicros())

@@ -29,18 +29,18 @@ class SlowFollowerTest {
         node ->
             MILLIS + (node.equals("n3") && random.nextBoolean() ? random.nextLong(10 * MILLIS) : 0);
     for (int second = 0; second < 60; second++) {
-      marks(40, starved);
+      samples(40, starved);
       assertThat(slow).containsExactly("n3");
     }
-    marks(14 * 40, _ -> MILLIS);
+    samples(14 * 40, _ -> MILLIS);
     assertThat(slow).containsExactly("n3");
-    marks(4 * 40, _ -> MILLIS);
+    samples(4 * 40, _ -> MILLIS);
     assertThat(slow).isEmpty();
   }
 
   @Test
   void aSlowFollowerIsNobodysParentWhileTwoOthersAreLeft() {
-    marks(40, node -> node.equals("n3") ? 5 * MILLIS : MILLIS);
+    samples(40, node -> node.equals("n3") ? 5 * MILLIS : MILLIS);
     assertThat(random.longs(1_000))
         .allMatch(each -> placement().roleOf("n3", each, "", false) == Placement.Role.NONE);
   }
@@ -48,7 +48,7 @@ class SlowFollowerTest {
   @Test
   void noVerdictMovesAFeeder() {
     Placement before = placement();
-    marks(40, node -> node.equals("n3") ? 5 * MILLIS : MILLIS);
+    samples(40, node -> node.equals("n3") ? 5 * MILLIS : MILLIS);
     assertThat(slow).containsExactly("n3");
     assertThat(random.longs(1_000))
         .allMatch(each ->
@@ -57,32 +57,32 @@ class SlowFollowerTest {
 
   @Test
   void onePauseOrSlownessEverywhereMovesNoHost() {
-    marks(100, _ -> MILLIS);
-    marks(1, node -> node.equals("n3") ? 50 * MILLIS : MILLIS);
+    samples(100, _ -> MILLIS);
+    samples(1, node -> node.equals("n3") ? 50 * MILLIS : MILLIS);
     assertThat(slow).isEmpty();
-    marks(200, _ -> random.nextLong(20 * MILLIS));
+    samples(200, _ -> random.nextLong(20 * MILLIS));
     assertThat(slow).isEmpty();
   }
 
   @Test
   void aVerdictDoesNotOutlastItsStorm() {
-    marks(100, node -> node.equals("n3") ? 8 * MILLIS : MILLIS);
+    samples(100, node -> node.equals("n3") ? 8 * MILLIS : MILLIS);
     nanos += 20_000 * MILLIS;
     judge();
-    marks(1, _ -> MILLIS);
+    samples(1, _ -> MILLIS);
     assertThat(slow).isEmpty();
   }
 
   @Test
   void onlyTheSlowestLosesItsHosts() {
-    marks(100, node -> (1 + 2L * FOLLOWERS.indexOf(node)) * MILLIS);
+    samples(100, node -> (1 + 2L * FOLLOWERS.indexOf(node)) * MILLIS);
     assertThat(slow).containsExactly("n5");
   }
 
   @Test
   void aFollowerThatIsQuickForHavingNoHostsCondemnsNoOther() {
-    marks(100, node -> node.equals("n3") ? 8 * MILLIS : 3 * MILLIS);
-    marks(20 * 40, node -> node.equals("n3") ? MILLIS : 4 * MILLIS);
+    samples(100, node -> node.equals("n3") ? 8 * MILLIS : 3 * MILLIS);
+    samples(20 * 40, node -> node.equals("n3") ? MILLIS : 4 * MILLIS);
     assertThat(slow).isEmpty();
   }
 
@@ -92,7 +92,7 @@ class SlowFollowerTest {
     for (int second = 0; second < 60; second++) {
       List<String> before = slow;
       String starved = FOLLOWERS.get(second % FOLLOWERS.size());
-      marks(40, node -> node.equals(starved) ? 8 * MILLIS : MILLIS);
+      samples(40, node -> node.equals(starved) ? 8 * MILLIS : MILLIS);
       changes += slow.equals(before) ? 0 : 1;
     }
     assertThat(changes).isBetween(1, 4);
@@ -105,7 +105,7 @@ class SlowFollowerTest {
     Map<String, Long> millis = Map.of("n2", 25L, "n3", 70L, "n4", 1L, "n5", 25L);
     ToLongFunction<String> distance = node -> millis.getOrDefault(node, 0L) * MILLIS;
     timeRoundTrips(distance);
-    marks(100, distance);
+    samples(100, distance);
     assertThat(slow).isEmpty();
   }
 
@@ -116,10 +116,10 @@ class SlowFollowerTest {
   }
 
   /** Forty of them make a second. */
-  private void marks(int count, ToLongFunction<String> tookNanos) {
+  private void samples(int count, ToLongFunction<String> tookNanos) {
     for (int i = 0; i < count; i++) {
       nanos += 25 * MILLIS;
-      judge.marked(++position, nanos);
+      judge.sampled(++position, nanos);
       FOLLOWERS.forEach(node -> judge.reached(node, position, nanos + tookNanos.applyAsLong(node)));
       judge();
     }

@@ -1,7 +1,7 @@
 package io.fenceline.drill.log;
 
+import io.fenceline.api.LeaderRehearsal;
 import io.fenceline.api.Preloader;
-import io.fenceline.api.Rehearsal;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
@@ -31,7 +31,7 @@ public final class LogNodeMain {
     Runnable beforeSync = clock instanceof SkewFile skews ? skews::beforeSync : () -> {};
     Server server = Server.start(config, clock, beforeSync);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-    Rehearsal.scheduleFor(server, FreePorts::one);
+    LeaderRehearsal.scheduleFor(server, FreePorts::one);
     server.stopped().join();
   }
 }

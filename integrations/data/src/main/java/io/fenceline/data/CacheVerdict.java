@@ -5,7 +5,7 @@ import io.fenceline.guard.Guard;
 import java.util.List;
 
 /** What a cache knows of an entry from its tickets alone. It needs no lease and permits nothing. */
-public enum Standing {
+public enum CacheVerdict {
   /** A ticket is revoked, or is from before a restore or from a recovery's gap. Drop the entry. */
   DEAD,
   /** A ticket is on hold, so the entry cannot be used until that is lifted. */
@@ -13,7 +13,7 @@ public enum Standing {
   /** Nothing is known against it. Its use must still be checked. */
   PLAUSIBLE;
 
-  public static Standing of(Guard guard, List<Ticket> tickets) {
+  public static CacheVerdict of(Guard guard, List<Ticket> tickets) {
     if (!guard.findRevoked(tickets).isEmpty() || tickets.stream().anyMatch(guard::isForeign)) {
       return DEAD;
     }

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * <p>A follower runs none of that code. Its first term would begin with linking some 500 classes,
  * while every revoke waits. journal/ready-successor.md has the figures.
  */
-public final class Rehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+public final class LeaderRehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderRehearsal.class);
 
   /** A node first has to start, and a short-lived one never needs this. */
   private static final int AFTER_REVOKES = 2_000;
@@ -39,7 +39,7 @@ public final class Rehearsal {
   private static final int ROUNDS = CORES_TO_SPARE ? 40 : 8;
   private static final int REVOKES_PER_ROUND = CORES_TO_SPARE ? 128 : 32;
 
-  private Rehearsal() {}
+  private LeaderRehearsal() {}
 
   /** Rehearses once, in the background, when the node is in use and has not led by then. */
   public static void scheduleFor(Server server, IntSupplier freePorts) {

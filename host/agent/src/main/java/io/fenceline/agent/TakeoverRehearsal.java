@@ -19,10 +19,10 @@ import java.util.Map;
  * Takes a throwaway core on a table of its own through a join and a revoke. Every receipt waits
  * while a standby takes over, and a third of that time would go on loading this code.
  */
-final class Rehearsal implements Outbox {
+final class TakeoverRehearsal implements Outbox {
   private static final int GRANTS = 2_000_000;
 
-  private Rehearsal() {}
+  private TakeoverRehearsal() {}
 
   static AgentStatus run(AgentOptions options) throws IOException {
     try (SharedTable table = SharedTable.open(Map.of(), false);
@@ -32,7 +32,7 @@ final class Rehearsal implements Outbox {
           new AgentCore(
               table.writer,
               slots,
-              new Rehearsal(),
+              new TakeoverRehearsal(),
               0,
               1,
               options.clock(),

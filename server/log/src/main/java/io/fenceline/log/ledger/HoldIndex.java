@@ -3,7 +3,7 @@ package io.fenceline.log.ledger;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fenceline.protocol.pb.Hold;
-import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.HoldStub;
 import io.fenceline.receipt.HoldStep;
 import java.util.Collection;
 import java.util.List;
@@ -11,70 +11,70 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The open holds of one patient, or those of whole apps, by what they cover. */
-final class HoldMarks {
+final class HoldIndex {
   private record Key(String app, String scope) {}
 
-  private final ListMultimap<Key, HoldMark> marks = LinkedListMultimap.create();
+  private final ListMultimap<Key, HoldStub> stubs = LinkedListMultimap.create();
 
   int size() {
-    return marks.size();
+    return stubs.size();
   }
 
   /** In the order in which they were added. */
-  Collection<HoldMark> all() {
-    return marks.values();
+  Collection<HoldStub> all() {
+    return stubs.values();
   }
 
   /** Those that cover just what this one does, under its case. */
-  LongStream idsLike(HoldMark mark) {
-    return marks.get(new Key(mark.getApp(), mark.getScope())).stream()
-        .filter(each -> each.getCaseReference().equals(mark.getCaseReference()))
-        .mapToLong(HoldMark::getId);
+  LongStream idsLike(HoldStub stub) {
+    return stubs.get(new Key(stub.getApp(), stub.getScope())).stream()
+        .filter(each -> each.getCaseReference().equals(stub.getCaseReference()))
+        .mapToLong(HoldStub::getId);
   }
 
   long ofConnectorsOn(String app, String scope) {
-    return marks.get(new Key(app, scope)).stream()
-        .filter(mark -> HoldStep.OF_CONNECTORS.contains(mark.getCaseReference()))
+    return stubs.get(new Key(app, scope)).stream()
+        .filter(stub -> HoldStep.OF_CONNECTORS.contains(stub.getCaseReference()))
         .count();
   }
 
   int ofAllApps() {
-    return marks.get(new Key("", "")).size();
+    return stubs.get(new Key("", "")).size();
   }
 
-  void add(HoldMark mark) {
-    marks.put(new Key(mark.getApp(), mark.getScope()), mark);
+  void add(HoldStub stub) {
+    stubs.put(new Key(stub.getApp(), stub.getScope()), stub);
   }
 
-  void remove(HoldMark mark) {
-    marks.remove(new Key(mark.getApp(), mark.getScope()), mark);
+  void remove(HoldStub stub) {
+    stubs.remove(new Key(stub.getApp(), stub.getScope()), stub);
   }
 
   /** A hold that covers this grant: its withdrawal, or else the oldest of the widest. */
-  @Nullable HoldMark over(String app, String scope) {
-    if (marks.isEmpty()) {
+  @Nullable HoldStub over(String app, String scope) {
+    if (stubs.isEmpty()) {
       return null;
     }
-    for (HoldMark own : marks.get(new Key(app, scope))) {
+    for (HoldStub own : stubs.get(new Key(app, scope))) {
       if (isWithdrawal(own)) {
         return own;
       }
     }
     for (Key key : List.of(new Key("", ""), new Key(app, ""), new Key(app, scope))) {
-      if (marks.containsKey(key)) {
-        return marks.get(key).getFirst();
+      if (stubs.containsKey(key)) {
+        return stubs.get(key).getFirst();
       }
     }
     return null;
   }
 
   /** No other hold may hide such a one, or a new consent would get the ticket that it is to end. */
-  static boolean isWithdrawal(@Nullable HoldMark mark) {
-    return mark != null && mark.getCaseReference().equals(HoldStep.OF_A_WITHDRAWAL);
+  static boolean isWithdrawal(@Nullable HoldStub stub) {
+    return stub != null && stub.getCaseReference().equals(HoldStep.OF_A_WITHDRAWAL);
   }
 
-  static HoldMark of(Hold hold) {
-    return HoldMark.newBuilder()
+  static HoldStub of(Hold hold) {
+    return HoldStub.newBuilder()
         .setId(hold.getId())
         .setApp(hold.getTarget().getApp())
         .setScope(hold.getTarget().getScope())

@@ -14,15 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param releases whether the grants stand that they leave in doubt
  * @param exported when their export began, if that is known
  */
-record Standing(
+record SourceFacts(
     BiPredicate<String, Target> mayExtend,
     Predicate<String> overrules,
     Source source,
     boolean releases,
     @Nullable Instant exported) {
-  static final Standing NONE = new Standing((id, grant) -> false, id -> false, Source.WHOLE, false);
+  static final SourceFacts NONE =
+      new SourceFacts((id, grant) -> false, id -> false, Source.WHOLE, false);
 
-  Standing(
+  SourceFacts(
       BiPredicate<String, Target> mayExtend,
       Predicate<String> overrules,
       Source source,
@@ -35,8 +36,8 @@ record Standing(
     return source == Source.PERHAPS_A_PART || source == Source.LACKS_PAGES;
   }
 
-  Standing overrulingNothing() {
-    return new Standing(mayExtend, id -> false, source, releases, exported);
+  SourceFacts overrulingNothing() {
+    return new SourceFacts(mayExtend, id -> false, source, releases, exported);
   }
 
   enum Source {

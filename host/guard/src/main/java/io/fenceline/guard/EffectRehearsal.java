@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Its table is its own, its timer never fires, and no byte of its effects goes anywhere.
  */
-final class Rehearsal {
+final class EffectRehearsal {
   /** The JVM asks for a method at about its 200th call, and drops the request if calls cease. */
   private static final int EFFECTS = 1_024;
 
@@ -59,7 +59,7 @@ final class Rehearsal {
   private final Guard guard;
   private final EffectOptions effects;
 
-  private Rehearsal(GuardOptions options, MockHost host, Attachment attachment) {
+  private EffectRehearsal(GuardOptions options, MockHost host, Attachment attachment) {
     this.host = host;
     this.attachment = attachment;
     guard = new HostGuard(options, attachment);
@@ -109,7 +109,7 @@ final class Rehearsal {
           new Attachment(
               options, new GuardMapping(directory, table, slot, MockHost.SLOT_ID, none, none));
       try {
-        new Rehearsal(options, host, attachment).play(options.intercepts());
+        new EffectRehearsal(options, host, attachment).play(options.intercepts());
       } finally {
         attachment.closeTimer();
       }

@@ -3,7 +3,7 @@ package io.fenceline.api.endpoint;
 import io.fenceline.history.History;
 import io.fenceline.history.Page;
 import io.fenceline.history.Query;
-import io.fenceline.protocol.pb.RevokeMark;
+import io.fenceline.protocol.pb.DatedRevoke;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param end the last position that counts
  */
-record RevokeMarks(History history, @Nullable String caseReference, long end) {
+record RevokeFinder(History history, @Nullable String caseReference, long end) {
   /** Holds and lifts leave nothing to erase, and are passed over. */
-  Optional<RevokeMark> firstAfter(long position) {
+  Optional<DatedRevoke> firstAfter(long position) {
     Query query = new Query(new Target("", "", ""), caseReference, null, null, position, 1);
     for (Long after = position; after != null; ) {
       Page page = history.search(query.page(after, 1), end);
       if (!page.receipts().isEmpty()) {
         return Optional.of(page.receipts().getFirst())
             .filter(one -> one.id() <= end)
-            .map(RevokeMarks::mark);
+            .map(RevokeFinder::dated);
       }
       after = page.next();
     }
@@ -32,13 +32,14 @@ record RevokeMarks(History history, @Nullable String caseReference, long end) {
   }
 
   /** It halves the range that is left, so a case of any size takes under 50 searches. */
-  Optional<RevokeMark> last() {
-    Optional<RevokeMark> best = Optional.empty();
+  Optional<DatedRevoke> last() {
+    Optional<DatedRevoke> best = Optional.empty();
     long low = 0;
     long high = end;
     while (low < high) {
       long middle = low + (high - low) / 2;
-      Optional<RevokeMark> next = new RevokeMarks(history, caseReference, high).firstAfter(middle);
+      Optional<DatedRevoke> next =
+          new RevokeFinder(history, caseReference, high).firstAfter(middle);
       if (next.isPresent()) {
         best = next;
         low = next.get().getId();
@@ -49,8 +50,8 @@ record RevokeMarks(History history, @Nullable String caseReference, long end) {
     return best;
   }
 
-  static RevokeMark mark(Receipt revoke) {
-    return RevokeMark.newBuilder()
+  static DatedRevoke dated(Receipt revoke) {
+    return DatedRevoke.newBuilder()
         .setId(revoke.id())
         .setAcceptedMicros(Moment.micros(revoke.accepted().latest()))
         .build();

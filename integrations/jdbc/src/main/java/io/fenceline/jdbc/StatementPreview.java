@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * protected. It plans each text once, and leaves nothing behind. A report names the caller, since
  * the text may hold data.
  */
-final class Rehearsal {
+final class StatementPreview {
   private static final int MAX_TEXTS = 100_000;
   private static final Set<Integer> REHEARSED = ConcurrentHashMap.newKeySet();
 
@@ -37,7 +37,7 @@ final class Rehearsal {
   private final String sql;
   private final Planner planner;
 
-  private Rehearsal(Session session, String sql, Planner planner) {
+  private StatementPreview(Session session, String sql, Planner planner) {
     this.session = session;
     this.sql = sql;
     this.planner = planner;
@@ -50,7 +50,7 @@ final class Rehearsal {
     }
     DriverStatement.send(session.driver, "SAVEPOINT fenceline").orThrow();
     try {
-      new Rehearsal(session, sql, planner).run(request.work());
+      new StatementPreview(session, sql, planner).run(request.work());
     } catch (SQLException failure) {
       // The statement will meet its own fault again. A cancel or a lost connection must end it now.
       if (!SqlStates.mayBeOfARow(failure) && !SqlStates.UNCHECKED.equals(failure.getSQLState())) {

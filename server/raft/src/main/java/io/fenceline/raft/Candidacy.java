@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** What this node tells the others that bears on who should lead. Any thread may call. */
-final class Standing {
+final class Candidacy {
   private static final long SHORTEST_PROBATION_MILLIS = 10_000;
   private static final long LONGEST_PROBATION_MILLIS = 600_000;
 
@@ -25,7 +25,7 @@ final class Standing {
   private long resignedMillis;
   private long probationMillis;
 
-  Standing(RaftOptions options, LongSupplier appliedIndex, LongSupplier millis) {
+  Candidacy(RaftOptions options, LongSupplier appliedIndex, LongSupplier millis) {
     this.site = options.site();
     this.leadingSite = options.leadingSite();
     this.appliedIndex = appliedIndex;

@@ -3,7 +3,7 @@
 Each file records one decision: the problem, the options with their numbers, the choice, and what failed. Entries are not updated when the code
 changes, so their figures are of the commit that they name, and their class names may be [old ones](#old-names). The [manual](../docs/README.md) describes today's product.
 A benchmark that was written for one decision is removed afterwards. Those that an entry names and the tree lacks can be run from commit 122e6104.
-[bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
+[bugs/](bugs/README.md) has a file for each bug: who found it, how it showed, its cause, its fix and its test. Its README sorts them by cause.
 
 ## Leases and safety
 
@@ -15,7 +15,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [hidden-pauses](hidden-pauses.md): A receiver-enforced effect that cannot read its receiver's clock waits for the next lease.
 - [crowds](crowds.md): A component aborts 16,384 open effects before its kill timer fires.
 - [end-dates](end-dates.md): The log itself revokes a grant at its end, and renews no lease while that is overdue.
-- [clock-jumps](clock-jumps.md): After a jump of the clocks, an end holds at the earlier of the two times, and revokes at the later.
+- [clock-jumps](clock-jumps.md): After a jump of the clocks, an end holds at the earlier of the two times, and revokes at the later. Measured time replaced that.
 - [leases-and-ends](leases-and-ends.md): A renewal is void while an overdue end is not in the feed, and hosts hear of a mass before its receipts are made.
 - [feedback-loops](feedback-loops.md): What does more work when the system is slow, and how soon each recovers.
 - [holds](holds.md): A hold is a counter in its cell's spare bits, so cells still only rise.
@@ -61,7 +61,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [bare-majority](bare-majority.md): The nodes that a lost region leaves may all reboot at once.
 - [ready-successor](ready-successor.md): An election takes three round trips, and followers rehearse the lead.
 - [after-an-election](after-an-election.md): A new leader gets the oldest revokes first, and the hosts of a paused one leave it at once.
-- [A billion grants](a-billion-grants.md): what grew with the size of the state, and what a start, a new host and midnight cost now.
+- [a-billion-grants](a-billion-grants.md): What grew with the size of the state, and what a start, a new host and midnight cost now.
 
 ## The API, the client and the command
 
@@ -97,7 +97,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [tracing-rounds](tracing-rounds.md): Ten revokes a second are traced by looking at the hosts, so a slow one names its stage.
 - [traced-rounds](traced-rounds.md): A full-size trace of where a receipt's time goes.
 - [scanning-slots](scanning-slots.md): The agent scans slots instead of waking guards, which answer later in a roll call.
-- [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts.
+- [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts, a number that is now 31.
 - [receipt-tail](receipt-tail.md): The leader also fed a host whose report was late. Feeding from two parents replaced that.
 - [cheap-bursts](cheap-bursts.md): What each saving on a burst was worth, and why half the time was not reached.
 - [real-bursts](real-bursts.md): A slow caller and refused grants cost a burst more than its log entries did.
@@ -109,14 +109,14 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [cached-blocks](cached-blocks.md): Where a single revoke's CPU goes, and how the peak rate was won back.
 - [parents-stay-put](parents-stay-put.md): Why a healthy fleet kept starting over, and why one verdict on a slow follower remains.
 - [rounds-by-answers](rounds-by-answers.md): One window paces nodes, feeders and rounds, and what is known of revokes that never completed.
-- [answers-clock-the-feed](answers-clock-the-feed.md): Measured rounds replace fixed prices, a slow follower loses its hosts, and where the gathering's time still goes.
+- [answers-clock-the-feed](answers-clock-the-feed.md): Measured rounds replaced fixed prices, and where the gathering's time still went. One window later replaced those rounds.
 
 ## Large fleets
 
 - [large-fleet](large-fleet.md): Log nodes feed 4,000 agents directly, with no tier in between. Feeders came later.
 - [one-pacing-rule](one-pacing-rule.md): Feeds and seals drew on token buckets. Paced rounds later replaced that for feeds.
 - [feed-window](feed-window.md): A window of unanswered feeds set a large fleet's rate, after a fixed rate overran the network. Paced rounds replaced it.
-- [two-parents](two-parents.md): Two log nodes feed each host all the time, and nothing is sent because something is late.
+- [two-parents](two-parents.md): Two log nodes fed each host all the time. The second is now a backup, which feeds only a host that is late.
 - [request-pacing](request-pacing.md): The leader releases light requests together, since the log nodes' packets were the bottleneck.
 - [feed-roofline](feed-roofline.md): A single revoke is near its floor and a burst is not, and what each mechanism of the feed gains by itself.
 - [feeders](feeders.md): A feeder multiplexes a hundred hosts over one connection, and holds no state.
@@ -129,7 +129,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 
 ## The agent and the guard
 
-- [epoch-table](epoch-table.md): Four bytes a grant, in an encoding that shows damage.
+- [epoch-table](epoch-table.md): Four bytes a grant, in an encoding that shows damage. The packed table came later.
 - [packed-table](packed-table.md): Seven cells in a word, packed in place under running guards.
 - [host-memory](host-memory.md): The table and the slots are anonymous memory, handed out over a socket.
 - [agent-restart](agent-restart.md): A standby starts first, and waits for the lock.
@@ -142,7 +142,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [agent-cost](agent-cost.md): An agent pays for each wake-up, and half of them went on its guards' leases.
 - [cheaper-agent](cheaper-agent.md): An agent pays for cold caches, uncompiled code and its copy on disk, and already sends one packet a round.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
-- [guard-lanes](guard-lanes.md): A busy guard gave its threads their own locks, timers and slot entries. That was removed.
+- [guard-lanes](guard-lanes.md): A busy guard gave its threads their own locks, timers and slot entries. That was removed, and came back as side lanes.
 - [rolled-back-slots](rolled-back-slots.md): Every effect is counted in the kernel, which closed an early receipt at a measured price.
 - [guard-cost](guard-cost.md): What a cache hit, a queued job and a commit pay for the guard, and which mechanisms earn their place.
 - [deferred-output](deferred-output.md): Outputs that no flush empties remember their writers' tickets.
@@ -230,6 +230,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
 - [three-failures-in-ci](three-failures-in-ci.md): Tests that failed once in CI had found a slow redial and a deadlock in the product.
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.
+- [a-short-way-in](a-short-way-in.md): What left the README and the changelog, and the check of 0.6.0's first commands.
 - [product-and-test-tools](product-and-test-tools.md): The archive holds no drill or journal, and the build keeps test tools out of the product.
 - [cutting](cutting.md): What could be deleted from 0.3.0, and why it was far less than a review had estimated.
 - [contradictions](contradictions.md): Seventeen places where the manual disagreed with itself, and which of them are bugs.
@@ -245,9 +246,10 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [figures-0.1.0](figures-0.1.0.md): Figures that were measured only on release 0.1.0.
 - [figures-0.2.0](figures-0.2.0.md): Figures that were measured only on release 0.2.0.
 - [figures-before-pacing](figures-before-pacing.md): Figures of early builds of 0.3.0, which later ones replaced.
-- [The figures of 0.3.0](figures-0.3.0.md)
-- [The new receipt path, between machines](between-machines.md): a gain on one machine that was a loss on 57.
+- [figures-0.3.0](figures-0.3.0.md): The figures of release 0.3.0.
+- [between-machines](between-machines.md): A new path for receipts was a gain on one machine, and a loss on 57.
 - [upgrade-to-0.6.0](upgrade-to-0.6.0.md): A cluster of 04dc6709 was upgraded node by node under load, with no violation.
+- [national-run](national-run.md): The national size on one build, and the questions that needed many machines.
 
 ## Old names
 
@@ -260,13 +262,13 @@ Older entries name modules at the top level. `raft`, `log`, `history` and `api` 
 | `command` | `Fleet` → `DemoCluster`, `Tally` → `RowReport` |
 | `clients/java` | `Connections` → `ConnectionPool`, `Link` → `NodeLink`, `Links` → `NodeSelector`, `Wire` → `ApiProtocol` |
 | `common/protocol` | `HoldMark` → `HoldStub`, `Latest` → `LruCache`, `Parcel` → `Chunk`, `RevokeMark` → `DatedRevoke` |
-| `host/agent` | `ClockCheck` → `ClockRateCheck`, `Inbox` → `ChunkAssembler`, `Rehearsal` → `TakeoverRehearsal`, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |
+| `host/agent` | `ClockCheck` → `ClockRateCheck`, `Inbox` → removed, `Rehearsal` → `TakeoverRehearsal`, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |
 | `host/guard` | `Bare` → `EffectIo`, `Bell` → `WakeFutex`, `Carried` → `TaskWrapper`, `Notice` → `GenerationFile`, `Rehearsal` → `EffectRehearsal`, `Scratch` → `NativeBuffer` |
 | `integrations` | `Rehearsal` of JDBC → `StatementPreview`, `Standing` of caches → `CacheVerdict`, `Standing` of FHIR → `SourceFacts` |
 | `receipt` | `Summing` → `SummaryBuilder` |
 | `server/api` | `Call` → `ApiCall`, `Fields` → `RequestFields`, `Receipts` → `HistoryReader`, `Rehearsal` → `LeaderRehearsal`, `RevokeMarks` → `RevokeFinder` |
 | `server/history` | `Founding` → `ClusterIdentity`, `Gathering` → `EvidenceReader`, `Reading` → `HistoryView`, `Receipts` → `ReceiptBuilder`, `Recent` → `RecordCache`, `Recorder` → `EventRecorder`, `Search` → `PageSearch`, `Span` → `PositionSpan`, `Store` → `HistoryStore`, `Tuning` → `StoreOptions`, `Writer` → `HistoryWriter` |
-| `server/log` | `Agents` → `AgentSessions`, `Backlog` → `CatchUpEncoder`, `Fleet` → `HostStates`, `HoldMarks` → `HoldIndex`, `Link` → `AgentConnection`, `Loads` → `RequestCosts`, `Scale` → `RequestWeigher`, `Stages` → `StageTimers`, `Stamps` → `TicketMaker`, `Stretch` → `FeedBatch`, `TableWatch` → `HostState`, `Witnesses` → `HostClockSamples` |
+| `server/log` | `Agents` → `AgentSessions`, `Backlog` → `CatchUpEncoder`, `Fleet` → `HostStates`, `HoldMarks` → `HoldIndex`, `Link` → `AgentConnection`, `Loads` → `RequestCosts`, `Scale` → `RequestWeigher`, `Stages` → `StageTimers`, `Stamps` → `TicketMaker`, `Stretch` → removed, `TableWatch` → `HostState`, `Witnesses` → `HostClockSamples` |
 | `server/raft` | `Caller` → `ClientConnection`, `Durable` → `DurableFiles`, `Engine` → `JRaftNode`, `Gate` → `StartGate`, `Link` → `PeerLink`, `Patience` → `AdaptiveTimeout`, `Proof` → `MarkProof`, `Pulses` → `PeerProbes`, `RateWatch` → `ClockRateCheck`, `Reply` → `ReplyHandler`, `Self` → `LocalNode`, `Silence` → `ReadIdleTimer`, `Standing` → `Candidacy`, `Survey` → `RecoveryQuorum` |
 | `verification/drill` | `Lane` → `DelayLine`, `Proxy` → `TcpProxy`, `Strike` → `ScheduledFault`, `Strikes` → `FaultInjector` |
 | `verification/testkit` | `Wire` → `FaultProxy` |

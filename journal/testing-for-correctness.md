@@ -87,11 +87,11 @@ of 25 s.
 
 Twelve of the 13 have a fix. `added-node-cannot-restart` has none.
 
-### The brief's three failures, on one machine
+### The three required failures, on one machine
 
 That was on d9c04f2e, with 4,000 guards in 1,000 processes, 40 agents, 45 million grants and 10 million queued jobs, on 32
 cores. It had 201,292 revokes, 4.9 million effects and nine faults. No effect was late, no revoke was lost, and no receipt
-was wrong. The brief's 100 million grants were not run.
+was wrong. The target's 100 million grants were not run.
 
 - In the storm, the latest effect under a revoked grant came 1.57 s after its acceptance.
 - In a cut of 60 s, effects stopped within 2.85 s. All 4,000 guards worked again within 1.4 s of its end.
@@ -157,7 +157,7 @@ of each remained, and about 17 new refusals with no upgrade step.
 The last reading, of 46 files up to 631b4a09, found no looser limit, seed or workload. It found two checks that had gone
 with an undone fix, two caveats in the promises that had grown, and three remainders that the known issues lacked. The
 checks are back, the caveats are known issues instead, and the remainders are listed. It also objected to the limit that
-the thief of the cluster's key can forge a proof. That stays, as it is outside the brief's model and 0.3.0's manual said it too.
+the thief of the cluster's key can forge a proof. That stays, as it is outside the model of faults and 0.3.0's manual said it too.
 
 Another reader took the 20 files that changed after that. It found a reader in the Spring storm that could satisfy a check
 too easily, and one changed seed. Both are mended. It also found two more remainders, which are listed but have no test.

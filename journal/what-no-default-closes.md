@@ -2,7 +2,7 @@
 
 ## The problem
 
-After 0.5.1, a reading of the 42 serious known issues sorted twelve of them as impossible under the brief. Some had a part
+After 0.5.1, a reading of the 42 serious known issues sorted twelve of them as impossible under the project's requirements. Some had a part
 that a refusal could close. The rule for those was to refuse unless that stops a use which the manual calls ordinary. A
 model that had written none of the arguments then tried to break each, by reading and without a prototype.
 

@@ -97,7 +97,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [tracing-rounds](tracing-rounds.md): Ten revokes a second are traced by looking at the hosts, so a slow one names its stage.
 - [traced-rounds](traced-rounds.md): A full-size trace of where a receipt's time goes.
 - [scanning-slots](scanning-slots.md): The agent scans slots instead of waking guards, which answer later in a roll call.
-- [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts, a number that is now 31.
+- [feeding-through-followers](feeding-through-followers.md): Followers feed any fleet of more than 16 hosts.
 - [receipt-tail](receipt-tail.md): The leader also fed a host whose report was late. Feeding from two parents replaced that.
 - [cheap-bursts](cheap-bursts.md): What each saving on a burst was worth, and why half the time was not reached.
 - [real-bursts](real-bursts.md): A slow caller and refused grants cost a burst more than its log entries did.

@@ -43,6 +43,9 @@ final class CoreThread implements Executor, AutoCloseable {
   /** For what outsiders have waiting in each of the two queues. */
   static final long OFFERED_BYTES = 256 << 20;
 
+  /** Urgent calls may take so much more, so that the others cannot shut them out. */
+  static final long URGENT_BYTES = 64 << 20;
+
   /** What a waiting task holds besides its message, so that a queue takes 100,000 small ones. */
   private static final long TASK_BYTES = 2_500;
 
@@ -168,14 +171,14 @@ final class CoreThread implements Executor, AutoCloseable {
 
   /** For a task that a message of so many bytes causes. False if there is no room. */
   boolean offer(Runnable task, int bytes) {
-    return admit(taskBytes, task, bytes, this);
+    return admit(taskBytes, OFFERED_BYTES, task, bytes, this);
   }
 
   /**
    * As {@link #offer}, for a caller's request, which other tasks may overtake.
    *
    * @param turnAway runs instead, if the call has grown stale in a backlog
-   * @param urgent whether only other urgent calls count as its backlog
+   * @param urgent whether it has more room, and only other urgent calls count as its backlog
    */
   boolean offerCall(Runnable call, Runnable turnAway, int bytes, boolean urgent) {
     long sinceNanos = System.nanoTime();
@@ -190,14 +193,15 @@ final class CoreThread implements Executor, AutoCloseable {
           urgentCalls.addAndGet(urgent ? 1 : 0);
           calls.add(admitted);
         };
-    boolean taken = admit(callBytes, either, bytes, queue);
+    boolean taken =
+        admit(callBytes, OFFERED_BYTES + (urgent ? URGENT_BYTES : 0), either, bytes, queue);
     queueCallsTurn();
     return taken;
   }
 
-  private boolean admit(AtomicLong held, Runnable task, int bytes, Executor queue) {
+  private boolean admit(AtomicLong held, long mostBytes, Runnable task, int bytes, Executor queue) {
     long cost = TASK_BYTES + bytes;
-    if (held.addAndGet(cost) > OFFERED_BYTES || !running) {
+    if (held.addAndGet(cost) > mostBytes || !running) {
       held.addAndGet(-cost);
       return false;
     }

@@ -70,6 +70,20 @@ class CoreThreadTest {
   }
 
   @Test
+  void grantsThatFillTheQueueLeaveRoomForRevokes() {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      int bytes = 1 << 20;
+      IntStream.range(0, 1_000).forEach(_ -> thread.offerCall(() -> {}, () -> {}, bytes, false));
+
+      assertThat(
+              IntStream.range(0, 1_000)
+                  .filter(_ -> thread.offerCall(() -> {}, () -> {}, bytes, true))
+                  .count())
+          .isEqualTo(CoreThread.URGENT_BYTES / bytes);
+    }
+  }
+
+  @Test
   void aCallerThatFindsItIdleTakesTheTurnWithItsStep() {
     List<Thread> stepped = new CopyOnWriteArrayList<>();
     LongSupplier step =

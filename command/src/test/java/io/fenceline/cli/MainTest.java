@@ -163,6 +163,14 @@ class MainTest {
     assertThat(Files.readString(directory.resolve("ring"))).hasLineCount(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"bundle, 300", "status, 15"})
+  void aBundleKeepsTryingForLongerThanOtherRequests(String command, int seconds) {
+    assertThat(run(command + " --help")).isZero();
+    assertThat(out.toString())
+        .containsIgnoringWhitespaces("keeps trying. Default: " + seconds + ".");
+  }
+
   private int run(String words) {
     String[] args = words.replace("DIR", directory.toString()).split(" ");
     return Main.run(new PrintWriter(out, true), new PrintWriter(err, true), args);

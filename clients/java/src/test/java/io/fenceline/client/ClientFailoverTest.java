@@ -468,6 +468,21 @@ class ClientFailoverTest {
   }
 
   @Test
+  void callsThatFillTheBytesShutNoRevokeOutUntilTwiceAsManyWait() {
+    byte[] large = new byte[(2 << 20) - 1];
+    lane.submit(new Query<>(Exchange.post("/v1/number", large), json -> json), Route.HEALTHY);
+    assertThat(problem(query()).is(OVERLOADED)).isTrue();
+
+    SingleRevoke taken = revoke("taken");
+    RevokeGroupCall.submit(lane, List.of(taken));
+    SingleRevoke beyond = revoke("beyond");
+    RevokeGroupCall.submit(lane, List.of(beyond));
+
+    assertThat(taken.revocation().isSettled()).isFalse();
+    assertThat(problem(beyond.revocation().accepted()).is(OVERLOADED)).isTrue();
+  }
+
+  @Test
   void closingFailsSentQueuedAndLaterCallsAndLeavesNoTimer() {
     List<CompletableFuture<Long>> open =
         IntStream.range(0, WINDOW + 2).mapToObj(unused -> query()).toList();

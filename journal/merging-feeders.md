@@ -74,4 +74,4 @@ own position, which matters only for a faulty feeder, and feeders are trusted. A
 that has just caught up. [The runs between machines](where-the-time-goes.md) came later.
 
 A third model checked the judge's last excuse, and accepted it with gaps. Another bad message or a restart lets the agent renew it, it outlasts the next lease, its 6 s do not follow
-the run's own lease, and nothing checks that a lease could still run. `RollCallTest` now lags by 250 ms, as the expected failure did. It was seen to fail on the old code only at 220.
+the run's own lease, and nothing checks that a lease could still run. [Those gaps are closed](the-judges-excuse.md). `RollCallTest` now lags by 250 ms, as the expected failure did. It was seen to fail on the old code only at 220.

@@ -43,11 +43,13 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
   private final Map<Long, AgentSlot> byId = new HashMap<>();
   private long timerNanos = Long.MAX_VALUE;
   private long downNanos;
+  private int hangUps;
 
   AgentRun(Host host, World world) {
     this.host = host;
     time = world.time;
     truth = world.truth;
+    host.excuse.agentStarted(time.now());
     program = new Program(host + "'s agent", host.machine, time);
     try {
       table = openTable();
@@ -188,6 +190,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
 
   @Override
   public void hangUp(int node) {
+    hangUps++;
     connections.hangUp(node);
   }
 
@@ -213,23 +216,20 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
     return core.hello();
   }
 
-  private static boolean refusesALift(AgentCore agent) {
-    return agent.status().trouble().contains("lifts a hold");
-  }
-
   @Override
   public void received(int parent, ToAgent message, BooleanSupplier wanted) {
     input(running -> {
       if (wanted.getAsBoolean()) {
-        boolean hadRefused = refusesALift(running);
-        long before = running.status().position();
+        long before = table.position();
+        int hangUpsBefore = hangUps;
         running.received(parent, message);
-        if (message.hasTablePart()
-            && !hadRefused
-            && refusesALift(running)
-            && truth.closedAHoldBetween(before, message.getTablePart().getPosition())) {
-          // Its leases end within 3.5 s. It asks again every 2 s, and then needs a new one.
-          host.awaitsTableUntilNanos = time.now() + 6 * Timeline.SECONDS;
+        long offered = message.getTablePart().getPosition();
+        if (message.hasLease()) {
+          host.excuse.leased(message.getLease().getPosition(), before, time.now());
+        } else if (hangUps > hangUpsBefore
+            && complaint().contains("lifts a hold")
+            && truth.closedAHoldBetween(before, offered)) {
+          host.excuse.refusedTable(offered, time.now());
         }
       }
     });

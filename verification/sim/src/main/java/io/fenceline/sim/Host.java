@@ -69,10 +69,7 @@ final class Host {
   /** How long to hold back a message for the agent, while later ones overtake it. */
   ToLongFunction<ToAgent> holdBackNanos = _ -> 0;
 
-  /**
-   * Its agent has turned down a whole table that lifts a hold, as it must while a lease may run.
-   */
-  long awaitsTableUntilNanos = Long.MIN_VALUE;
+  final TableExcuse excuse;
 
   /** The name in its certificate. Two hosts may have been given the same one. */
   String certified;
@@ -90,6 +87,7 @@ final class Host {
     this.world = world;
     certified = name;
     machine = new Machine(name, world.time);
+    excuse = new TableExcuse(world.terms);
     agent = new AgentRun(this, world);
   }
 

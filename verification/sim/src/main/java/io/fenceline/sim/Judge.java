@@ -71,11 +71,13 @@ final class Judge {
           () -> worker.program + " called " + jobs + " revoked");
     } else {
       tally.add("refused as lease expired");
-      unless(
-          !(workMustFlow && worker.hasWorked && neverPausedLately(worker) && !worker.leaving())
-              || world.time.now() < worker.host.awaitsTableUntilNanos,
-          NO_PROGRESS,
-          () -> worker.program + " refused a job for no good reason: " + refused.getMessage());
+      if (workMustFlow && worker.hasWorked && neverPausedLately(worker) && !worker.leaving()) {
+        unless(
+            worker.host.excuse.holdsAt(world.time.now()),
+            NO_PROGRESS,
+            () -> worker.program + " refused a job for no good reason: " + refused.getMessage());
+        tally.add("refused while a table waited for leases to end");
+      }
     }
   }
 

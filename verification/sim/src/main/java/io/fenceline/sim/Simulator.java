@@ -65,6 +65,12 @@ public final class Simulator {
         tally.addAll(clocks.tally);
         return Optional.empty();
       }
+      if (LiftingTableSimulation.covers(seed)) {
+        LiftingTableSimulation tables = new LiftingTableSimulation(seed, trace);
+        tables.run();
+        tally.addAll(tables.world.judge.tally);
+        return Optional.empty();
+      }
       Simulation simulation = new Simulation(seed, trace);
       simulation.run();
       tally.addAll(simulation.world.judge.tally);

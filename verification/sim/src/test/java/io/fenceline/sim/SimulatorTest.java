@@ -83,6 +83,16 @@ class SimulatorTest {
   }
 
   @Test
+  void aHostThatMustWaitForItsTableRefusesJobsOnlyWhileItIsExcused() {
+    Tally tally = new Tally();
+
+    assertThat(Simulator.run(LiftingTableSimulation.FIRST_SEED, 20, tally))
+        .as("replay with verification/sim/run SEED")
+        .isEmpty();
+    assertThat(tally.count("refused while a table waited for leases to end")).isGreaterThan(100);
+  }
+
+  @Test
   void aKillIsNotDatedEarlyByAnAgentThatWasPausedInItsPoll() {
     assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_HOLDS + 512, 1, new Tally())).isEmpty();
   }

@@ -55,13 +55,6 @@ public final class Requests {
     return request.hasStore() || request.hasErasures();
   }
 
-  /** Whether it holds a revoke that may end only some grants. */
-  public static boolean isConditional(Request request) {
-    return !request.getRevoke().getOnlyTicket().isEmpty()
-        || request.getGroup().getRevokesList().stream()
-            .anyMatch(revoke -> !revoke.getOnlyTicket().isEmpty());
-  }
-
   /** Whether it changes nothing, and so needs no log entry. */
   public static boolean isRead(Request request) {
     return request.hasLookup()

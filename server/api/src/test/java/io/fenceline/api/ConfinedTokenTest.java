@@ -303,6 +303,39 @@ class ConfinedTokenTest extends OnThreeNodes {
     assertThat(http.post("/v1/grants", OTHER.replace("ann", "dora")).status()).isEqualTo(200);
   }
 
+  @Test
+  void itCanUseUpOnlyItsOwnAppsShareOfHoldsAndBars() throws IOException {
+    Http flooder = http.as(issue("flooder", "flood").text());
+    String why = ",'case':'c','reason':'r'}";
+    List<Long> placed = new ArrayList<>();
+    try {
+      for (int i = 0; i < 100; i++) {
+        placed.add(hold(flooder, "'patient':'eve','app':'flood','scope':'s" + i + "'"));
+        placed.add(
+            id(
+                flooder.post(
+                    "/v1/holds?wait=9s", "{'app':'flood','reason':'r','case':'" + i + "'}")));
+      }
+      assertThat(placed).doesNotContain(0L);
+
+      for (Http.Response beyond :
+          List.of(
+              flooder.post("/v1/holds", "{'patient':'eve','app':'flood'" + why),
+              flooder.post("/v1/holds", "{'app':'flood'" + why),
+              flooder.post("/v1/bars", "{'app':'flood'" + why))) {
+        assertThat(beyond.status()).isEqualTo(400);
+        assertThat(beyond.detail()).contains("one app 100 open holds");
+      }
+      placed.add(hold(flooder, "'patient':'fay','app':'flood'"));
+      placed.add(hold(ward, "'patient':'eve','app':'ward'"));
+      placed.add(hold(http, "'patient':'eve','app':'flood'"));
+      placed.add(hold(http, "'app':'flood'"));
+      assertThat(placed).doesNotContain(0L);
+    } finally {
+      placed.forEach(id -> http.post("/v1/holds/lift", "{'hold':" + id + "}"));
+    }
+  }
+
   private static String grantsOfDora(int from, int until) {
     return IntStream.range(from, until)
         .mapToObj(i -> "{'patient':'dora','app':'ward','scope':'s" + i + "'}")

@@ -106,11 +106,17 @@ public record Confinement(Service service, History history, Executor workers) {
         .thenApply(answer -> narrowed(apps, answer));
   }
 
-  /** The ledger gives a confined token only a share of each patient's limits. */
+  /** The ledger gives a confined token only a share of the limits that all apps have in common. */
   private static Request marked(Request request) {
-    return request.hasGrant()
-        ? request.toBuilder().setGrant(request.getGrant().toBuilder().setConfined(true)).build()
-        : request;
+    Request.Builder marked = request.toBuilder();
+    if (request.hasGrant()) {
+      marked.getGrantBuilder().setConfined(true);
+    } else if (request.hasHold()) {
+      marked.getHoldBuilder().setConfined(true);
+    } else if (request.getRevoke().hasBar()) {
+      marked.getRevokeBuilder().getBarBuilder().setConfined(true);
+    }
+    return marked.build();
   }
 
   private static Stream<Target> targetsOf(Token token, Request request) {

@@ -173,6 +173,12 @@ record HoldRequests(
   private void requireRoom(HoldRequest request, Patients patients) throws Rejected {
     List<Target> targets = request.getTargetsList();
     Multiset<String> added = HashMultiset.create(Lists.transform(targets, Target::getPatient));
+    if (request.getConfined() && !hasKeptPlace(request, patients.of(0))) {
+      AppShares.requireRoomForHolds(
+          cells.epochs().head(),
+          targets,
+          i -> targets.get(i).getPatient().isEmpty() ? holds.ofApps() : patients.of(i).holds());
+    }
     holds.requireRoomForApps(added.count(""));
     for (int i = 0; i < targets.size(); i++) {
       String patient = targets.get(i).getPatient();
@@ -224,7 +230,7 @@ record HoldRequests(
     return RowsVersion.entries(cells.epochs().head()) >= FIRST_VERSION_OF_WHOLE_PLACES
         && request.getTargetsCount() == 1
         && request.getTargets(0).getApp().isEmpty()
-        && patient.holds().ofAllApps() < Limits.WHOLE_HOLDS_PER_PATIENT;
+        && patient.holds().ofWhole("") < Limits.WHOLE_HOLDS_PER_PATIENT;
   }
 
   void lift(LiftRequest request, Moment accepted, Answer.Builder answer) throws Rejected {

@@ -82,6 +82,9 @@ record RevokeRequests(
             answer)) {
       return;
     }
+    if (bar.getConfined()) {
+      AppShares.requireRoomForHolds(revokes.epochs().head(), targets, _ -> holds.ofApps());
+    }
     holds.requireRoomForApps(request.hasBar() ? targets.size() : 0);
     KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(event.getFirst());
 

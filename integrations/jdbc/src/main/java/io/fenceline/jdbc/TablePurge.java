@@ -27,6 +27,13 @@ public final class TablePurge {
   private static final String BEGIN = "SELECT fenceline_guard.begin_sweep(?::text[], %b)";
   private static final String PURGE = "SELECT * FROM fenceline_guard.purge(?::int8::oid, ?::jsonb)";
 
+  /** A commit that waits for the disk takes all earlier ones with it. */
+  private static final String FLUSH =
+      """
+      SELECT CASE WHEN pg_current_wal_flush_lsn() < pg_current_wal_insert_lsn() THEN concat(
+        set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'fenceline', ''::text)) ELSE '' END
+      """;
+
   /** How many revoked rows one scan keeps in memory. */
   private static final int MAX_FOUND = 100_000;
 
@@ -107,7 +114,10 @@ public final class TablePurge {
     return counts.deleted;
   }
 
-  /** Gives each row's tickets, revoked or not, or null if they are damaged. */
+  /**
+   * Gives each row's tickets, revoked or not, or null if they are damaged. No crash brings back a
+   * row that it did not find, whoever deleted that and however it was committed.
+   */
   void forEachRow(Consumer<@Nullable List<Ticket>> visitor) throws SQLException {
     try (Borrowed borrowed = source.borrow()) {
       String scan =
@@ -122,6 +132,11 @@ public final class TablePurge {
             visitor.accept(null);
           }
         }
+      }
+      // On the scan's own connection, which a crash in between would have ended.
+      if (!borrowed.isCallers) {
+        borrowed.ask(FLUSH);
+        borrowed.commitOwnRecord();
       }
     }
   }

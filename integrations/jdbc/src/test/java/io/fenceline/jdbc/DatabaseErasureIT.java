@@ -19,6 +19,8 @@ class DatabaseErasureIT extends Patients {
   private static final String TABLE =
       "CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL);";
 
+  private static final int LONGEST_PAGE_HEADER = 40;
+
   private Guard own;
 
   @BeforeEach
@@ -64,6 +66,29 @@ class DatabaseErasureIT extends Patients {
 
     assertThat(erase(own.position()).kept()).isEqualTo(2);
     assertThat(erase(own.position() + 1).kept()).as("with a table that lags").isEqualTo(3);
+  }
+
+  @Test
+  void aDeletionThatWasCommittedWithoutWaitingIsOnTheDiskBeforeItCounts() throws Exception {
+    create(TABLE + "INSERT INTO t VALUES (1, $BOB), (2, $BOB)", "t");
+    setWalWriterDelay("'10s'");
+    try {
+      postgres.execute("SET synchronous_commit = off; DELETE FROM s.t_stored WHERE id = 1");
+      long deleted = postgres.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
+
+      assertThat(erase(own.position())).isEqualTo(new Left(0, ""));
+
+      // The place of the next record can be past the header of a page that is not written yet.
+      assertThat(postgres.number("SELECT pg_current_wal_flush_lsn() - '0/0'"))
+          .isGreaterThanOrEqualTo(deleted - LONGEST_PAGE_HEADER);
+    } finally {
+      setWalWriterDelay("DEFAULT");
+    }
+  }
+
+  private static void setWalWriterDelay(String delay) throws Exception {
+    postgres.execute("ALTER SYSTEM SET wal_writer_delay = " + delay);
+    postgres.execute("SELECT pg_reload_conf(); SELECT pg_sleep(0.5)");
   }
 
   @Test

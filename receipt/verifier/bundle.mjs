@@ -192,6 +192,7 @@ export function verifyBundle(file, trust, kept, erasure) {
   const sum = summarize(parts.seal, parts.roll_call);
   const registry = new Registry();
   let next = 0;
+  let last = 0;
   for (const step of parts.registry) {
     add(step.leaf, registry.apply(step));
     const revokes = [];
@@ -199,6 +200,7 @@ export function verifyBundle(file, trust, kept, erasure) {
       revokes.push(...revokesOf(parts.request[next], manifest.selection));
     }
     for (const revoke of revokes) add(revoke.leaf, leafHash(...revokeLeaf(revoke, revoke.salt)));
+    last = revokes.at(-1)?.id ?? last;
     sum.add(registry, step.joined.length, revokes);
   }
   check(next === parts.request.length, "a revoke's registry version is missing, or out of order");
@@ -225,5 +227,5 @@ export function verifyBundle(file, trust, kept, erasure) {
     afterRecovery(parts.request.at(-1).recovery) +
     weakGuards(parts.registry.flatMap((step) => step.joined)) + `; it has only the revokes${selected(manifest.selection)}${counted}` +
     (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}` +
-    (erasure ? `; ${verifyErasure(erasure, trust, manifest.selection)}` : '');
+    (erasure ? `; ${verifyErasure(erasure, trust, { case: manifest.selection.case, last })}` : '');
 }

@@ -25,7 +25,7 @@ function stateOf({ statement, retired, due }, report) {
 }
 
 /**
- * @param {Buffer} bytes @param {import('./trust.mjs').Trust} trust @param {{case?: string}} [bundle] the selection of the bundle that it is beside
+ * @param {Buffer} bytes @param {import('./trust.mjs').Trust} trust @param {{case?: string, last: number}} [bundle] the case and the last revoke of the bundle that it is beside
  * @returns {string} what was proven
  */
 export function verifyErasure(bytes, trust, bundle) {
@@ -39,6 +39,7 @@ export function verifyErasure(bytes, trust, bundle) {
   const head = [text(report.cluster), text(report.case ?? ''), u64(report.through), time(report.at), u32(report.stores.length)];
   checkLeaf(log, report.proof.leaf, [1, 'E', [...head, ...report.stores.flatMap(storeFields)]], 'the report');
   check(!bundle || bundle.case === report.case, 'the report of erasure beside it is of another case');
+  check(!bundle || bundle.last <= report.through, `the report of erasure beside it stops at receipt ${report.through}, and it goes on to ${bundle?.last}`);
   const others = [];
   for (const store of report.stores) {
     check(store.state === stateOf(store, report), 'the state of a store was changed');

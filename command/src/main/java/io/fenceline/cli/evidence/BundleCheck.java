@@ -14,6 +14,7 @@ import io.fenceline.receipt.BundleText;
 import io.fenceline.receipt.BundleVerifier;
 import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Signatures;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Time;
@@ -58,7 +59,7 @@ final class BundleCheck {
       BundleSummary summary,
       SheetCheck.@Nullable Result sheet) {}
 
-  record Report(Verdict verdict, String text) {}
+  record Report(Verdict verdict, long lastRevoke, String text) {}
 
   @Option(
       names = "--checkpoint",
@@ -106,7 +107,9 @@ final class BundleCheck {
             parts.wholeUntil(),
             parts.summary(),
             sheet);
-    return new Report(verdict, BundleText.render(parts) + "\n" + describe(verdict, read.hasGrowth));
+    String text =
+        BundleText.render(parts) + "\n" + describe(verdict, parts.selection(), read.hasGrowth);
+    return new Report(verdict, read.lastRevoke, text);
   }
 
   /** Verifies each part, and keeps only what they come to. */
@@ -114,6 +117,7 @@ final class BundleCheck {
     final SheetCheck revokes = new SheetCheck();
     @Nullable BundleParts parts;
     boolean hasGrowth;
+    long lastRevoke;
     private final BundleVerifier bundles;
 
     /** Each set of signers once, though witnesses give each part another time. */
@@ -132,8 +136,10 @@ final class BundleCheck {
       Signatures found = bundles.signatures(bundle);
       signers.put(Set.copyOf(found.nodes()), found.describe());
       hasGrowth |= bundle.header().consistency() != null;
+      List<Revoke> all = bundle.evidence().revokes();
+      lastRevoke = Math.max(lastRevoke, all.getLast().id());
       if (!sheets.isEmpty()) {
-        revokes.expect(bundle.evidence().revokes());
+        revokes.expect(all);
       }
       if (parts == null) {
         parts = new BundleParts(bundle);
@@ -168,7 +174,7 @@ final class BundleCheck {
             .formatted(sheet.missing().size(), sheet.extra().size());
   }
 
-  private String describe(Verdict verdict, boolean hasGrowth) {
+  private String describe(Verdict verdict, Manifest.Selection of, boolean hasGrowth) {
     List<String> lines = new ArrayList<>();
     SheetCheck.Result sheet = verdict.sheet();
     if (sheet != null && !verdict.verified()) {
@@ -189,9 +195,19 @@ final class BundleCheck {
           "NOT VERIFIED %s: %s. With --json, all are listed."
               .formatted(verdict.file(), verdict.reason()));
     } else {
+      // No part says how many there were, so a file that lacks its first or last ones is a range.
+      boolean isRange = of.from() != null || of.until() != null;
       lines.add(
-          "VERIFIED %s: all %,d revokes, with their outcomes, are signed by the cluster, and none was dropped since the export. Signers: %s."
-              .formatted(verdict.file(), verdict.summary().revokes(), verdict.signedBy()));
+          "VERIFIED %s: all %,d revokes, with their outcomes, are signed by the cluster, and none %swas dropped since the export. Signers: %s."
+              .formatted(
+                  verdict.file(),
+                  verdict.summary().revokes(),
+                  isRange ? "of its range of time " : "",
+                  verdict.signedBy()));
+      if (isRange && of.caseReference() != null) {
+        lines.add(
+            "It may be ONLY PART of the case: it says nothing of revokes outside the range in its title.");
+      }
       if (sheet != null) {
         lines.add(
             "It revokes each of your %,d rows%s. Revokes that are in no row: %,d."

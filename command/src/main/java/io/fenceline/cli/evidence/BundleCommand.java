@@ -108,7 +108,7 @@ public final class BundleCommand extends ClientCommand {
                 .formatted(file, saved.bytes(), count == null ? "" : " in " + count + " parts");
     print(saved, () -> text);
     if (caseReference != null) {
-      ErasureFile.saveBeside(client, file, caseReference)
+      ErasureFile.saveBeside(client, witnesses, file, caseReference)
           .ifPresent(report ->
               note(report.describe() + "\nSaved that as " + ErasureFile.beside(file) + "."));
     }

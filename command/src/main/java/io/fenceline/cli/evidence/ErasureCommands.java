@@ -1,7 +1,6 @@
 package io.fenceline.cli.evidence;
 
 import static io.fenceline.client.FencelineClient.await;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -159,16 +159,22 @@ public final class ErasureCommands {
         description = "Save it in a new file, with a proof for 'fenceline verify'.")
     @Nullable Path out;
 
+    @Mixin final WitnessOption witnesses = new WitnessOption();
+
     @Override
     protected Exit run() throws IOException {
       if (out != null && Files.exists(out)) {
         throw new FileAlreadyExistsException(out.toString());
       }
-      byte[] file = await(client().stores().reportFile(caseReference, receipt, out != null));
-      if (out != null) {
-        Files.write(out, file, CREATE_NEW);
+      if (out == null && !witnesses.urls.isEmpty()) {
+        throw new IllegalArgumentException("--witness is for a report that --out saves");
       }
-      ErasureReport report = ApiProtocol.decode(file, ErasureReport.class);
+      ErasureReport report =
+          out != null
+              ? ErasureFile.save(client(), witnesses, out, caseReference, receipt)
+              : ApiProtocol.decode(
+                  await(client().stores().reportFile(caseReference, receipt, false)),
+                  ErasureReport.class);
       print(report, report::describe);
       return report.count(ErasureReport.State.OVERDUE) > 0 ? Exit.LOOK_AGAIN : Exit.DONE;
     }

@@ -8,14 +8,19 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
+import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ErasureReport;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A verified report of erasure. A case's is kept beside its bundle, as NAME.erasure.json. */
 record ErasureFile(String file, boolean verified, ErasureReport erasure, String signedBy) {
@@ -25,7 +30,8 @@ record ErasureFile(String file, boolean verified, ErasureReport erasure, String 
 
   /** Saves nothing if no store is declared, or if the case has only holds. */
   static Optional<ErasureReport> saveBeside(
-      FencelineClient client, Path bundle, String caseReference) throws IOException {
+      FencelineClient client, WitnessOption witnesses, Path bundle, String caseReference)
+      throws IOException {
     try {
       if (await(client.stores().report(caseReference)).stores().isEmpty()) {
         return Optional.empty();
@@ -36,9 +42,26 @@ record ErasureFile(String file, boolean verified, ErasureReport erasure, String 
       }
       throw e;
     }
-    byte[] proof = await(client.stores().reportFile(caseReference, null, true));
-    Files.write(beside(bundle), proof, CREATE_NEW);
-    return Optional.of(ApiProtocol.decode(proof, ErasureReport.class));
+    return Optional.of(save(client, witnesses, beside(bundle), caseReference, null));
+  }
+
+  static ErasureReport save(
+      FencelineClient client,
+      WitnessOption witnesses,
+      Path file,
+      @Nullable String caseReference,
+      @Nullable Long receipt)
+      throws IOException {
+    ErasureReport cosigned =
+        WitnessOption.fresh(() -> {
+          byte[] json = await(client.stores().reportFile(caseReference, receipt, true));
+          ErasureReport report = ApiProtocol.decode(json, ErasureReport.class);
+          RollCall.Proof proof = requireNonNull(report.proof());
+          Checkpoint.Signed all = witnesses.cosign(client, proof.signed());
+          return report.with(new RollCall.Proof(proof.leaf(), all.checkpoint(), all.endorsement()));
+        });
+    Files.write(file, cosigned.toJson(), CREATE_NEW);
+    return cosigned;
   }
 
   static ErasureFile verify(Verifier verifier, Path file, byte[] bytes)
@@ -46,6 +69,19 @@ record ErasureFile(String file, boolean verified, ErasureReport erasure, String 
     ErasureReport report = verifier.verifyErasures(bytes);
     String signers = verifier.signatures(requireNonNull(report.proof()).signed()).describe();
     return new ErasureFile(file.toString(), true, report, signers);
+  }
+
+  /** An earlier report of the same case says nothing of the revokes that have joined it since. */
+  void requireToCover(Manifest.Selection bundle, long lastRevoke) throws VerificationException {
+    if (!Objects.equals(bundle.caseReference(), erasure.caseReference())) {
+      throw new VerificationException("it is of another case than the bundle beside it", null);
+    }
+    if (erasure.through() < lastRevoke) {
+      throw new VerificationException(
+          "it stops at receipt %s, and the bundle beside it goes on to %s; export them together"
+              .formatted(Long.toString(erasure.through()), Long.toString(lastRevoke)),
+          null);
+    }
   }
 
   String text() {

@@ -8,7 +8,6 @@ import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.ErasureReport;
-import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
@@ -21,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -92,13 +90,11 @@ public final class VerifyCommand extends BaseCommand {
   }
 
   private boolean checkErasure(
-      Verifier verifier, Path file, byte[] bytes, @Nullable Manifest bundle) {
+      Verifier verifier, Path file, byte[] bytes, BundleCheck.@Nullable Report bundle) {
     try {
       ErasureFile verdict = ErasureFile.verify(verifier, file, bytes);
-      if (bundle != null
-          && !Objects.equals(
-              bundle.selection().caseReference(), verdict.erasure().caseReference())) {
-        throw new VerificationException("it is of another case than the bundle beside it", null);
+      if (bundle != null) {
+        verdict.requireToCover(bundle.verdict().manifest().selection(), bundle.lastRevoke());
       }
       print(verdict, verdict::text);
       return true;
@@ -113,8 +109,7 @@ public final class VerifyCommand extends BaseCommand {
       print(report.verdict(), report::text);
       Path erasure = ErasureFile.beside(file);
       return (!Files.exists(erasure)
-              || checkErasure(
-                  verifier, erasure, EvidenceFiles.start(erasure), report.verdict().manifest()))
+              || checkErasure(verifier, erasure, EvidenceFiles.start(erasure), report))
           && report.verdict().verified();
     } catch (VerificationException e) {
       return refuse(file, e);

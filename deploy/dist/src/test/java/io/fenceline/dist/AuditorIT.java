@@ -54,6 +54,7 @@ class AuditorIT {
         .contains("billing", "ABSENT");
     // A copy of the cluster as it is now, with all of its keys, will go its own way.
     sh("fenceline down; cp -a .fenceline fork; fenceline up").expect(0);
+    shell.ok("erasure declare lake --owner team --within 24h");
     try (Guard guard =
         Guard.open(
             GuardOptions.of(shell.file(".fenceline/run/local"), "cache-1", "cache", "ops"))) {
@@ -67,6 +68,7 @@ class AuditorIT {
       assertThat(sh(steps.get(3)).expect(4).out()).contains("ABSENT");
       verified = sh(steps.get(4)).expect(0);
       verifiedAgain = sh(steps.get(5));
+      sh("fenceline erasure show --out all.json --witness http://127.0.0.1:7480").expect(0);
     }
     sh("""
     fenceline down; mv .fenceline real; mv fork .fenceline; fenceline up
@@ -95,10 +97,17 @@ class AuditorIT {
             "name billing",
             "each of your 50,000 rows",
             "witnessed by",
-            "extends the checkpoint");
+            "extends the checkpoint",
+            "VERIFIED breach.bundle.erasure.json");
     assertThat(verifiedAgain.expect(0).out())
         .contains("VERIFIED breach.bundle: 50000 revokes", "witnessed by", "extends the kept");
     assertThat(Files.size(shell.file("breach.bundle"))).isLessThan(20_000_000);
+  }
+
+  @Test
+  void aReportOfErasureByItselfIsCosignedToo() throws Exception {
+    sh(VERIFY + "all.json --witness-key witness/witness.pub").expect(0);
+    sh(SECOND + "trusted.txt all.json").expect(0);
   }
 
   @Test

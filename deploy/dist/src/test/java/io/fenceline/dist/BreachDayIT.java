@@ -88,11 +88,14 @@ class BreachDayIT {
     assertThat(parts).isGreaterThan(3);
     assertThat(shell.ok("verify all.bundle --rows large.csv --whole patients").out())
         .contains("all 210,000 revokes", "each of your 210,000 rows")
-        .doesNotContain("\" until");
+        .doesNotContain("\" until", "ONLY PART");
     assertThat(shell.fenceline("verify " + without(2)).expect(1).out()).contains("was dropped");
     JsonNode shortened = shell.ok("verify --json " + without(parts)).json();
     assertThat(shortened.at("/summary/revokes").asInt()).isLessThan(LARGE_CASE);
     assertThat(shortened.at("/selection").has("until")).isTrue();
+    assertThat(shell.ok("verify " + without(1)).out())
+        .contains("ONLY PART of the case")
+        .doesNotContain("none was dropped");
   }
 
   private static String without(int part) throws IOException {

@@ -72,6 +72,12 @@ class StatedPurgeIT extends OnLocalCluster {
         shell.file("later.json"),
         Files.readString(shell.file("later.json")).replace("overdue", "erased"));
     assertThat(second("later.json").expect(1).out()).contains("state of a store was changed");
+
+    shell.ok("revoke --patient bob --case B-1");
+    shell.ok("bundle grown.bundle --case B-1");
+    Files.writeString(shell.file("grown.bundle.erasure.json"), proof);
+    assertThat(shell.fenceline("verify grown.bundle").expect(1).out()).contains("goes on to");
+    assertThat(second("grown.bundle").expect(1).out()).contains("goes on to");
   }
 
   private static Shell.Result second(String file) throws Exception {

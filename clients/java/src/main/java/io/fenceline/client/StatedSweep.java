@@ -84,7 +84,7 @@ public final class StatedSweep {
     String before = eraser.mark();
     Said said = new Said(start.generation(), through, eraser.erase(through));
     String after = eraser.mark();
-    if (wasRestoredSince(before) || wasRestoredSince(start.mark())) {
+    if ((before != null && eraser.wasRestoredSince(before)) || wasRestoredSince(start)) {
       stores.reset(store).get();
       throw new IllegalStateException("the store " + store + " was restored during its sweep");
     }
@@ -99,14 +99,19 @@ public final class StatedSweep {
   /** A restored store's statements are voided before its sweep, which may take hours. */
   private SweepStart begin() throws Exception {
     SweepStart start = stores.beginSweep(store).get();
-    if (!wasRestoredSince(start.mark())) {
+    if (!wasRestoredSince(start)) {
       return start;
     }
     stores.reset(store).get();
     return stores.beginSweep(store).get();
   }
 
-  private boolean wasRestoredSince(@Nullable String mark) throws Exception {
-    return mark != null && eraser.wasRestoredSince(mark);
+  private boolean wasRestoredSince(SweepStart start) throws Exception {
+    for (String mark : start.marks()) {
+      if (eraser.wasRestoredSince(mark)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

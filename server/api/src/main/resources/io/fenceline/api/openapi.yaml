@@ -834,12 +834,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [generation, complete_through, erase_within_seconds]
+                required: [generation, complete_through, erase_within_seconds, marks]
                 properties:
                   generation: { description: It rises whenever the store is reset., type: integer }
                   complete_through: { description: Every receipt up to this id is complete., type: integer, format: int64 }
                   erase_within_seconds: { type: integer }
-                  mark: { description: The last that came with a statement of this generation., type: string }
+                  marks: { description: The marks of the statements that stand. Reset the store if it has been restored since any of them., type: array, maxItems: 2, items: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/erasures:
     post:

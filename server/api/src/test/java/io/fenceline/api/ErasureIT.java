@@ -268,7 +268,21 @@ class ErasureIT extends OnOwnNodes {
 
     await(owner.state("lake", 0, first, Leftovers.NONE, "after the backup"));
 
-    assertThat(await(owner.beginSweep("lake")).mark()).isEqualTo("after the backup");
+    assertThat(await(owner.beginSweep("lake")).marks()).contains("after the backup");
+  }
+
+  @Test
+  void aDelayedStatementHidesNoRestoreToBeforeALaterSweep() throws Exception {
+    long first = revoke("ann", "B-1").id();
+    long second = revoke("bob", "B-2").id();
+    Lake lake = new Lake();
+    await(owner.state("lake", 0, second, new Leftovers(3, ""), "lost with the restore"));
+    await(owner.state("lake", 0, first, Leftovers.NONE, lake.mark()));
+
+    sweepAnew(lake);
+
+    assertThat(lake.found).containsExactly(State.PENDING);
+    assertThat(await(owner.beginSweep("lake")).generation()).isOne();
   }
 
   @Test

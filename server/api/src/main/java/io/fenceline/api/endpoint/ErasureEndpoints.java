@@ -1,6 +1,5 @@
 package io.fenceline.api.endpoint;
 
-import static com.google.common.base.Strings.emptyToNull;
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
@@ -86,7 +85,7 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
                   store.getGeneration(),
                   report.getCompleteThrough(),
                   store.getEraseWithinSeconds(),
-                  emptyToNull(store.getMark())));
+                  store.getMarksList()));
         });
   }
 

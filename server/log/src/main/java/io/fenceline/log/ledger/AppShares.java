@@ -64,7 +64,7 @@ final class AppShares {
    * @param open those of an item's patient, or of whole apps if it names none
    */
   static void requireRoomForHolds(
-      HeadRow.Builder head, List<Target> targets, IntFunction<HoldMarks> open) throws Rejected {
+      HeadRow.Builder head, List<Target> targets, IntFunction<HoldIndex> open) throws Rejected {
     if (RowsVersion.entries(head) < FIRST_ENTRY_VERSION) {
       return;
     }
@@ -78,10 +78,10 @@ final class AppShares {
     }
   }
 
-  private static long openOf(Target pair, HoldMarks open) {
+  private static long openOf(Target pair, HoldIndex open) {
     return pair.getPatient().isEmpty()
         ? open.ofWhole(pair.getApp())
-        : open.all().stream().filter(mark -> mark.getApp().equals(pair.getApp())).count();
+        : open.all().stream().filter(stub -> stub.getApp().equals(pair.getApp())).count();
   }
 
   private static void require(int item, long count, int limit, String what) throws Rejected {

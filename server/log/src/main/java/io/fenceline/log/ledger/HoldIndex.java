@@ -38,8 +38,9 @@ final class HoldIndex {
         .count();
   }
 
-  int ofAllApps() {
-    return stubs.get(new Key("", "")).size();
+  /** Those of all of an app's scopes, or of all apps if the name is empty. */
+  int ofWhole(String app) {
+    return stubs.get(new Key(app, "")).size();
   }
 
   void add(HoldStub stub) {

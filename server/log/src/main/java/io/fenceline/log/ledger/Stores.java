@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The declared stores, and what their owners have stated. Nothing here takes a position or is fed
@@ -99,10 +100,17 @@ public final class Stores {
       if (!retiredBefore) {
         report.addStores(
             standing(row, revokes, report.getThrough())
-                .setMark(only.isEmpty() ? "" : row.getMark()));
+                .addAllMarks(only.isEmpty() ? List.of() : marksOf(row)));
       }
     }
     return report;
+  }
+
+  private static List<String> marksOf(StoreRow row) {
+    return Stream.of(row.getLatestMark(), row.getCleanMark())
+        .filter(mark -> !mark.isEmpty())
+        .distinct()
+        .toList();
   }
 
   private static StoreStanding.Builder standing(
@@ -172,7 +180,8 @@ public final class Stores {
   private static StoreRow.Builder voided(StoreRow.Builder row, int generations) {
     return row.clearLatest()
         .clearClean()
-        .clearMark()
+        .clearLatestMark()
+        .clearCleanMark()
         .setGeneration(row.getGeneration() + generations);
   }
 
@@ -193,15 +202,15 @@ public final class Stores {
               + completeThrough
               + "; begin the sweep once they are complete");
     }
-    String mark = request.getMark().isEmpty() ? row.getMark() : request.getMark();
+    String mark = request.getMark();
     if (statement.getThrough() >= row.getLatest().getThrough()) {
-      row.setLatest(statement).setMark(mark);
+      row.setLatest(statement).setLatestMark(mark.isEmpty() ? row.getLatestMark() : mark);
     }
     int kept = row.getCleanCount();
     if (statement.getKept() == 0
         && statement.getExceptions().isEmpty()
         && (kept == 0 || statement.getThrough() > row.getClean(kept - 1).getThrough())) {
-      row.addClean(statement).setMark(mark);
+      row.addClean(statement).setCleanMark(mark.isEmpty() ? row.getCleanMark() : mark);
       thin(row, nowMicros);
     }
     return row;

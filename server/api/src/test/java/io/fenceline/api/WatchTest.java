@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Change;
 import io.fenceline.client.Change.Kind;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.awaitility.Awaitility;
@@ -96,6 +99,27 @@ class WatchTest extends OnThreeNodes {
         .containsExactly(tuple("cat", "diary"), tuple("cat", "ward"), tuple("dan", "diary"));
     assertThat(all(client, "ward", after)).extracting(Change::caseReference).containsExactly("B-2");
     assertThat(all(client, null, after)).hasSize(603).allMatch(event -> event.app() == null);
+  }
+
+  @Test
+  void severalTokensThatReadAtOnceEachGetEveryEventOnce() throws IOException {
+    List<FencelineClient> readers = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      readers.add(confined("crowd", "reader-" + i));
+    }
+    for (int round = 0; round < 10; round++) {
+      String after = client.changes(null, Change.NOW, false).join().cursor();
+      List<String> patients = IntStream.range(0, 2_000).mapToObj(i -> "p" + i).toList();
+      client.revokeBatch(Lists.transform(patients, p -> Targets.grant(p, "crowd", "labs"))).await();
+
+      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        readers.stream()
+            .map(reader -> CompletableFuture.supplyAsync(() -> all(reader, null, after), threads))
+            .toList()
+            .forEach(read ->
+                assertThat(Lists.transform(read.join(), Change::patient)).isEqualTo(patients));
+      }
+    }
   }
 
   @Test

@@ -28,13 +28,13 @@ import org.jspecify.annotations.Nullable;
  * The stream of changes, as pages that a reader waits for. A node keeps nothing of a reader between
  * its calls, so it can go on at any node, and a slow one costs only its last reply.
  *
- * <p>Readers near the head share one thread, and those far behind another, which may have to wait
- * for the archive. So all of them together take at most two processors.
+ * <p>Readers near the head share one {@link Pager}, and those far behind another, which may have to
+ * wait for the archive.
  */
 public final class WatchEndpoint {
   private static final int USUAL_PAGE = 1_000;
 
-  private record Lane(Pager pager, Executor thread) {}
+  private record Lane(Pager pager, Executor workers) {}
 
   private record Ask(ApiCall call, Audience audience, int limit, int waitMillis) {}
 
@@ -47,7 +47,6 @@ public final class WatchEndpoint {
   private final Lane near;
   private final Lane far;
 
-  /** Each executor has one thread. */
   public WatchEndpoint(History history, Access access, Executor near, Executor far) {
     this.history = history;
     this.access = access;
@@ -111,7 +110,7 @@ public final class WatchEndpoint {
   private Future<Reply> read(Ask ask, Cursor from) {
     Lane lane = isFarBehind(from) ? far : near;
     return ask.call
-        .offload(lane.thread, () -> step(lane.pager, ask, from))
+        .offload(lane.workers, () -> step(lane.pager, ask, from))
         .compose(step ->
             step.reply != null
                 ? Future.succeededFuture(step.reply)

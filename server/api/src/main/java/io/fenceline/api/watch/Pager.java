@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Fills readers' pages from the blocks that they share. One thread owns it. */
+/** Fills readers' pages from the blocks that they share, one page at a time. */
 public final class Pager {
   /** So many positions behind the head are still decoded when a reader comes for them. */
   public static final int POSITIONS_KEPT = 32 * Block.POSITIONS;
@@ -47,7 +47,7 @@ public final class Pager {
   }
 
   /** The page after a cursor, of at most {@code limit} receipts. It may read the archive. */
-  public Read read(Cursor from, Audience audience, int limit) {
+  public synchronized Read read(Cursor from, Audience audience, int limit) {
     Reach reach = history.reach();
     int index = from.lifeIn(reach);
     Life life = reach.lives().get(index);

@@ -25,9 +25,11 @@ public final class ShutdownHook {
             new Thread(
                 () -> {
                   stop.run();
-                  var lines = (LoggerContext) LoggerFactory.getILoggerFactory();
-                  joinUninterruptibly(
-                      Thread.ofPlatform().daemon().start(lines::stop), FOR_LAST_WORDS);
+                  // The witness and the purger run without a logger.
+                  if (LoggerFactory.getILoggerFactory() instanceof LoggerContext lines) {
+                    joinUninterruptibly(
+                        Thread.ofPlatform().daemon().start(lines::stop), FOR_LAST_WORDS);
+                  }
                 },
                 "fenceline-stop"));
   }

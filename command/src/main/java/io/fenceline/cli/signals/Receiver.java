@@ -1,5 +1,6 @@
 package io.fenceline.cli.signals;
 
+import io.fenceline.base.Texts;
 import io.fenceline.client.ConfigFile;
 import java.net.URI;
 import java.nio.file.Path;
@@ -36,8 +37,9 @@ record Receiver(
   static Receiver of(ConfigFile item) {
     String name = item.text("name");
     require(name.matches("[a-z0-9][a-z0-9-]{0,62}"), "'name' must be up to 63 of a-z, 0-9 and '-'");
-    String app = item.text("app");
+    String app = Texts.canonical(item.text("app"));
     require(!app.isBlank(), "'app' must name an app");
+    Texts.check("'app'", app);
     String audience = item.text("audience");
     require(!audience.isBlank(), "'audience' must name the receiver");
     String after = item.has("after") ? item.text("after") : "";

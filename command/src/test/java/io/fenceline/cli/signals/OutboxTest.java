@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nimbusds.jose.JWSObject;
 import io.fenceline.client.Change;
 import io.fenceline.client.Change.Kind;
+import io.fenceline.client.ConfigFile;
 import io.fenceline.client.Problem;
 import io.fenceline.harness.Wait;
 import java.io.IOException;
@@ -38,6 +39,18 @@ class OutboxTest {
   @AfterEach
   void close() throws IOException {
     state.close();
+  }
+
+  @Test
+  void aReceiversAppIsReadAsTheLogSpellsItOrIsRefused() throws IOException {
+    assertThat(receiverOf("cafe\u0301").app()).isEqualTo("caf\u00e9");
+    assertThatThrownBy(() -> receiverOf("ward ")).hasMessageContaining("white space");
+  }
+
+  private Receiver receiverOf(String app) throws IOException {
+    Path file = directory.resolve("receiver.json");
+    ConfigFile.write(file, Map.of("name", "w", "app", app, "audience", "w"));
+    return ConfigFile.read(file, Receiver.KEYS, Receiver::of);
   }
 
   @Test

@@ -90,7 +90,8 @@ public final class RecoverStartCommand extends BaseCommand {
     1. Copy each nodes/NAME in %s whole to its machine, and start them all.
     2. Copy each feeders/NAME, and each of the %,d hosts/NAME, and restart those programs.
     3. Run 'fenceline recover apply' with the tables that hosts save, and any later receipts.
-    4. Issue new tokens. Export the consents, and run 'fenceline recover confirm'.
+    4. Issue new tokens, and trust each issuer of sign-ins again. Export the consents, and run
+       'fenceline recover confirm'.
     5. Give auditors and witnesses the new receipt.pub, which lists the nodes' new keys.
     """
         .formatted(

@@ -45,7 +45,8 @@ public final class RestoreCommand extends BaseCommand {
             Restored %s, with new keys. The former keys and hosts are in %s.
             1. On each node's machine, move the old data away. Copy each %s/nodes/NAME whole to
                its machine, and start them all.
-            2. Issue a new credential for each host, and a new token for each caller.
+            2. Issue a new credential for each host, and a new token for each caller. Trust each
+               issuer of sign-ins again.
             3. On each host, stop the agent, remove its table and start it.
             4. Give 'revoke --evidence' any later receipts, which also places their bars again.
             5. Grant again from your record of consent.

@@ -121,7 +121,7 @@ final class HttpApi implements AutoCloseable {
     Executor queries = pool("queries", 2);
     Executor administration = pool("administration", 2);
     Cosigning cosigning = new Cosigning(service, keys, history, pool("checkpoints", 1));
-    issuers = new TrustedIssuers(service);
+    issuers = new TrustedIssuers(service, CredentialRecords.authorityOf(keys.credential()));
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, replies, pool("revoke-batches", 2), meters).all(),

@@ -46,6 +46,9 @@ public final class Tokens {
   private static final String KEY_HEADING = "fenceline-token-key-1 ";
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** A pool is barred by its id, which must therefore outlast the key. */
+  private static final CheckedIds POOL_IDS = new CheckedIds("pools");
+
   private final HashFunction mac;
   private final CheckedIds ids;
 
@@ -57,6 +60,11 @@ public final class Tokens {
   /** The ids of the tokens that this key issues. */
   public CheckedIds ids() {
     return ids;
+  }
+
+  /** Whether the id is one of those, or that of a pool which signs in. */
+  public boolean mayHaveIssued(String id) {
+    return ids.includes(id) || POOL_IDS.includes(id);
   }
 
   /** The contents of a new key file. */
@@ -118,7 +126,7 @@ public final class Tokens {
         now,
         lifetime,
         SESSION_VERSION,
-        ids.from(digits),
+        (roles.contains(Role.JOIN) ? POOL_IDS : ids).from(digits),
         encoded,
         namesOf(roles),
         apps.claim(),

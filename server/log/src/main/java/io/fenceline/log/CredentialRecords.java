@@ -55,7 +55,8 @@ public final class CredentialRecords {
     pruner = new RecordPruner(service, "pruned." + authority, this::endedBefore);
   }
 
-  static String authorityOf(Credential node) {
+  /** Names the cluster's authority, which each restore and each recovery replaces. */
+  public static String authorityOf(Credential node) {
     return node.authority().getSerialNumber().toString(16);
   }
 

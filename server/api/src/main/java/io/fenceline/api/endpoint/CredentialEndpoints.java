@@ -26,7 +26,6 @@ import io.fenceline.log.CredentialRecords;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.CertificateTerms;
-import io.fenceline.protocol.CheckedIds;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.HostCertificates;
 import io.fenceline.protocol.Identity;
@@ -116,9 +115,11 @@ public record CredentialEndpoints(
   }
 
   private boolean isIssued(String id) {
-    CheckedIds ids =
-        id.length() == 32 ? keys.tokens().ids() : Authority.ids(keys.credential().authority());
-    return ids.includes(id) || records.find(id).isPresent() || records.tokenEnd(id).isPresent();
+    boolean isChecked =
+        id.length() == 32
+            ? keys.tokens().mayHaveIssued(id)
+            : Authority.ids(keys.credential().authority()).includes(id);
+    return isChecked || records.find(id).isPresent() || records.tokenEnd(id).isPresent();
   }
 
   private Future<Reply> withdrawals(ApiCall call) {

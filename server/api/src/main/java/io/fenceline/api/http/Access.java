@@ -45,7 +45,7 @@ public record Access(Tokens tokens, Service service, CredentialReport report, Ac
     allow(endpoint, token);
     service.agreedTime().ifPresent(now -> report.sawInUse(token, now));
     // Nothing else tells the log of a token whose id does not prove that it was issued.
-    if (!tokens.ids().includes(token.id())) {
+    if (!tokens.mayHaveIssued(token.id())) {
       report.records().keepTokenEnd(token.id(), token.ends());
     }
   }

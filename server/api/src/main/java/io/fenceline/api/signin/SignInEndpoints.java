@@ -112,7 +112,9 @@ public record SignInEndpoints(
   private Future<Reply> exchange(ApiCall call, String issuersToken, String attempt) {
     return call.offload(workers, () -> check(issuersToken))
         .compose(passed -> {
-          var use = new FirstUse(digest(passed.revision() + " " + attempt), issuers.now());
+          // Under another token key a repeat would get another id, which nobody has withdrawn.
+          String under = passed.revision() + " " + tokens.ids().issuer();
+          var use = new FirstUse(digest(under + " " + attempt), issuers.now());
           Request claim = records.claimSignIn(passed.digest(), passed.expires(), use);
           return call.await(log.service().submit(claim, CALLER))
               .compose(_ -> log.catchUp(call))

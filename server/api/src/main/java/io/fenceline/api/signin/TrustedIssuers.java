@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The issuers among the replicated settings, each with this node's copy of its keys. A setting is
- * {@code FORMAT REVISION JSON}, and has no JSON once its issuer is removed. A token is good only
- * under its own revision.
+ * {@code FORMAT REVISION AUTHORITY JSON}, and has no JSON once its issuer is removed. A token is
+ * good only under its own revision.
+ *
+ * <p>An issuer is trusted only under the cluster's authority of that time. A restore or a recovery
+ * replaces that, since the issuer may have been removed in its gap.
  */
 public final class TrustedIssuers implements AutoCloseable {
   private static final String PREFIX = "issuer.";
@@ -39,25 +42,31 @@ public final class TrustedIssuers implements AutoCloseable {
     }
   }
 
-  private record Setting(long revision, String json) {
+  private record Setting(long revision, String authority, String json) {
     static Setting of(@Nullable String value) {
       if (value == null) {
-        return new Setting(0, "");
+        return new Setting(0, "", "");
       }
-      List<String> parts = Splitter.on(' ').limit(3).splitToList(value);
+      List<String> parts = Splitter.on(' ').limit(4).splitToList(value);
       if (!parts.getFirst().equals(FORMAT)) {
         throw unavailable("an issuer was trusted by a later release; upgrade this node");
       }
-      return new Setting(Long.parseLong(parts.get(1)), parts.get(2));
+      return new Setting(Long.parseLong(parts.get(1)), parts.get(2), parts.get(3));
+    }
+
+    String jsonUnder(String present) {
+      return authority.equals(present) ? json : "";
     }
   }
 
   private final Service service;
+  private final String authority;
   private final SortedMap<String, Trusted> open = new TreeMap<>();
   private Map<String, String> followed = Map.of();
 
-  public TrustedIssuers(Service service) {
+  public TrustedIssuers(Service service, String authority) {
     this.service = service;
+    this.authority = authority;
   }
 
   /**
@@ -107,7 +116,7 @@ public final class TrustedIssuers implements AutoCloseable {
       open.remove(name);
       close(known);
     }
-    if (!setting.json().isEmpty()) {
+    if (!setting.jsonUnder(authority).isEmpty()) {
       Registration registration = Registration.parse(setting.json());
       Issuer issuer = registration.issuer();
       Provider provider = new Provider(issuer.authority());
@@ -133,7 +142,7 @@ public final class TrustedIssuers implements AutoCloseable {
   Request.@Nullable Builder change(String name, @Nullable Registration to) {
     Setting known = Setting.of(service.settings().get(PREFIX + name));
     String json = to == null ? "" : to.json();
-    if (known.json().equals(json)) {
+    if (known.jsonUnder(authority).equals(json)) {
       return null;
     }
     // Two administrators may both start from the same one.
@@ -142,7 +151,7 @@ public final class TrustedIssuers implements AutoCloseable {
         .setSetting(
             SettingRequest.newBuilder()
                 .setKey(PREFIX + name)
-                .setValue(FORMAT + " " + revision + " " + json));
+                .setValue(FORMAT + " " + revision + " " + authority + " " + json));
   }
 
   @Override

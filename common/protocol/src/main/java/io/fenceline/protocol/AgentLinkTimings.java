@@ -12,7 +12,7 @@ public final class AgentLinkTimings {
   /** How late a heartbeat may be: enough for TCP to resend it once. */
   private static final long SLACK_NANOS = 250 * MILLIS;
 
-  /** An agent closes a connection on which nothing has arrived for this long. */
+  /** An agent that no parent serves closes a connection that has been silent for this long. */
   public static final long HANG_UP_NANOS = silentAfterNanos(true) + silentAfterNanos(false);
 
   /** An agent changes node if its catch-up makes no progress for this long. */
@@ -22,7 +22,7 @@ public final class AgentLinkTimings {
   public static final long REMINDER_NANOS = STALL_NANOS / 3;
 
   /**
-   * A node closes a connection whose packets go unacknowledged for this long. The agent has hung up
+   * A node closes a connection whose packets go unacknowledged for this long. The agent has left it
    * by then, and TCP alone would keep the node's end and its buffers for 15 minutes.
    */
   public static final long UNREACHABLE_NANOS = 2 * STALL_NANOS;

@@ -27,10 +27,11 @@ public final class Tally {
   private static final long LEAST_LATE_NANOS = MILLISECONDS.toNanos(25);
 
   /**
-   * Guards answer with each lease, every 250 ms. A host that takes longer is excepted, so that a
-   * roll call need not read the others one by one.
+   * Guards answer with each lease, up to 333 ms apart, and at a storm's end their agent waits 200
+   * ms for a feed to carry that. A host that takes longer is excepted, so that a roll call need not
+   * read the others one by one.
    */
-  private static final long ANSWER_LATE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long ANSWER_LATE_NANOS = MILLISECONDS.toNanos(600);
 
   /** A summary may be lost, so it is repeated this often while hosts report. */
   private static final long REPEAT_NANOS = MILLISECONDS.toNanos(100);

@@ -124,7 +124,7 @@ public final class Feeder implements AutoCloseable {
     return core.children() >= AgentLink.MOST_CHILDREN;
   }
 
-  /** Has the next tick flush a child, so that all its frames go in one packet. */
+  /** Has a child flushed later, so that all its frames go in one packet. */
   void queued(FeederChild child, int bytes, boolean first) {
     bytesToAgents += bytes;
     if (first) {
@@ -132,8 +132,16 @@ public final class Feeder implements AutoCloseable {
     }
   }
 
-  void tick() {
-    long delayNanos = core.tick();
+  void passOn() {
+    flush(core.passOn());
+  }
+
+  /** Only the loop's tasks call it, which run when every connection has had its turn. */
+  private void tick() {
+    flush(core.tick());
+  }
+
+  private void flush(long delayNanos) {
     for (int i = 0; i < unflushed.size(); i++) {
       unflushed.get(i).flush();
     }
@@ -172,7 +180,7 @@ public final class Feeder implements AutoCloseable {
 
     @Override
     public void receivedAll() {
-      tick();
+      passOn();
     }
 
     @Override

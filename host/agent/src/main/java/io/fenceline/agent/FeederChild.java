@@ -76,7 +76,7 @@ final class FeederChild extends SimpleChannelInboundHandler<FromAgent> implement
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    feeder.tick();
+    feeder.passOn();
   }
 
   @Override

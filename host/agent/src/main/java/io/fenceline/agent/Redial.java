@@ -30,6 +30,12 @@ final class Redial {
   /** One attempt at a time waits this long, for a slow network; so does any that has had a byte. */
   private static final long LONG_TIMEOUT_NANOS = 5_000 * MILLIS;
 
+  /**
+   * While another parent serves, a silent one is kept for this long. It is most often just slow,
+   * and a handshake from each of its hosts would slow it further.
+   */
+  private static final long SERVED_HANG_UP_NANOS = 10_000 * MILLIS;
+
   /** A longer gap between calls was this process's own pause, and says nothing about a node. */
   private static final long OWN_PAUSE_NANOS = 500 * MILLIS;
 
@@ -149,9 +155,9 @@ final class Redial {
   void ended(int node) {
     failedEarly |= searching[node] && isUnanswered(node);
     searching[node] = false;
-    boolean hadFeeder = isServedBy(feeders);
+    boolean wasFeeder = node < feeders && phases[node] == Phase.UP && !noQuorum[node];
     phases[node] = Phase.IDLE;
-    if (hadFeeder && !isServed()) {
+    if (wasFeeder && !isServed()) {
       logAttemptsFirst = Math.min(LOG_ATTEMPTS_FIRST, phases.length - feeders);
     }
   }
@@ -205,7 +211,7 @@ final class Redial {
       case IDLE -> false;
       case SHORT_DIAL, LONG_DIAL -> nowNanos - sinceNanos[node] < HANDSHAKE_NANOS;
       case ANSWERING -> true;
-      case UP -> !noQuorum[node];
+      case UP -> serves(node);
     };
   }
 
@@ -215,22 +221,23 @@ final class Redial {
   }
 
   void tend(long nowNanos) {
+    boolean paused = nowNanos - tendedNanos > OWN_PAUSE_NANOS;
+    if (paused) {
+      Arrays.fill(sinceNanos, nowNanos);
+    }
+    tendedNanos = nowNanos;
     visiting &= nowNanos - visitedNanos < VISIT_NANOS;
     unservedNanos = started && isServedBy(feeders) ? unservedNanos : nowNanos;
     if (!started || isServedBy(feeders)) {
       postponeFallback(nowNanos);
     }
-    boolean paused = nowNanos - tendedNanos > OWN_PAUSE_NANOS;
-    tendedNanos = nowNanos;
+    long silenceNanos = isServed() ? SERVED_HANG_UP_NANOS : AgentLinkTimings.HANG_UP_NANOS;
     for (int node = 0; node < phases.length; node++) {
       if (!isWanted(node) && nowNanos - unservedNanos > VISIT_NANOS && phases[node] != Phase.IDLE) {
         hangUp(node);
       } else if (!started && (feeders == 0 || node < feeders)) {
         dial(node, Phase.LONG_DIAL, nowNanos);
-      } else if (paused) {
-        sinceNanos[node] = nowNanos;
-      } else if (phases[node] == Phase.UP
-          && nowNanos - sinceNanos[node] > AgentLinkTimings.HANG_UP_NANOS) {
+      } else if (phases[node] == Phase.UP && nowNanos - sinceNanos[node] > silenceNanos) {
         hangUp(node);
       }
     }
@@ -324,11 +331,17 @@ final class Redial {
 
   private boolean isServedBy(int first) {
     for (int node = 0; node < first; node++) {
-      if (phases[node] == Phase.UP && !noQuorum[node]) {
+      if (serves(node)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean serves(int node) {
+    return phases[node] == Phase.UP
+        && !noQuorum[node]
+        && tendedNanos - sinceNanos[node] <= AgentLinkTimings.HANG_UP_NANOS;
   }
 
   private boolean isWanted(int node) {

@@ -208,6 +208,42 @@ class RedialTest {
     return dials;
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void aSlowParentCostsNoHandshakeWhileAnotherServes(int fleetFeeders) {
+    Network network = new Network(FEEDERS + 2, fleetFeeders, 1);
+    network.run(10_000);
+    network.dialsAtMillis.clear();
+    for (int turn = 0; turn < 12; turn++) {
+      network.answersAtMillis[turn % FEEDERS] = network.nowMillis + 4_000;
+      network.run(4_100);
+    }
+    assertThat(network.dialsAtMillis).isEmpty();
+  }
+
+  @Test
+  void feedersThatAreAllSlowCostOneHandshakeWithTheLogAndNoneWithThem() {
+    Network network = new Network(FEEDERS + 3, 40, 1);
+    network.run(10_000);
+    network.dialsAtMillis.clear();
+    Arrays.fill(network.answersAtMillis, 0, FEEDERS, network.nowMillis + 8_000);
+    network.logHasRoom = true;
+    network.run(1_400);
+    assertThat(network.dialsAtMillis).hasSize(1);
+    network.run(6_500);
+    assertThat(network.up()).as("it has kept its link to the log").isPositive();
+    assertThat(network.answersAtMillis).startsWith(18_000, 18_000, 18_000);
+  }
+
+  @Test
+  void aLinkThatStaysSilentIsReplacedInTheEnd() {
+    Network network = new Network(FEEDERS + 3, 40, 1);
+    network.run(10_000);
+    network.answersAtMillis[0] = Long.MAX_VALUE;
+    network.run(12_000);
+    assertThat(network.up()).isEqualTo(FEEDERS);
+  }
+
   @Test
   void ownPauseClosesNoConnection() {
     Network network = new Network(3, 1);

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a child's link runs to one node at a time. Whenever that ends, the child is told to
  * start over, so it never takes one node's silence for another's word.
  *
- * <p>One thread tells it what arrives, then calls {@link #tick}, and calls that again when it asks.
+ * <p>One thread tells it what arrives, then calls {@link #passOn}, and calls {@link #tick} when
+ * that asks.
  */
 public final class FeederCore {
   private static final long CHORES_NANOS = 50 * MILLIS;
@@ -181,13 +182,14 @@ public final class FeederCore {
 
   public void disconnected(int node) {
     nodes.lost(node);
-    for (Link link : uplinks.get(node).reset(clock.bootNanos())) {
-      link.child.send(START_OVER);
-    }
+    uplinks.get(node).reset(clock.bootNanos()).forEach(FeederCore::startOver);
     stateChanged = true;
   }
 
-  /** Does what is due, and returns the nanoseconds until the next call. */
+  /**
+   * Does what is due, and returns the nanoseconds until the next call. It judges the nodes, so call
+   * it only once every connection has been read: a busy feeder would blame them for its own delay.
+   */
   public long tick() {
     long now = clock.bootNanos();
     if (stateChanged || now >= choresAtNanos) {
@@ -198,7 +200,16 @@ public final class FeederCore {
       links.values().forEach(link -> place(link, now));
       keepAlive(now);
     }
-    long due = choresAtNanos;
+    return passOn(now);
+  }
+
+  /** Sends on what has arrived, and returns the nanoseconds until {@link #tick} is due. */
+  public long passOn() {
+    return passOn(clock.bootNanos());
+  }
+
+  private long passOn(long now) {
+    long due = stateChanged ? now : choresAtNanos;
     for (Uplink uplink : uplinks) {
       due = Math.min(due, uplink.step(now));
     }
@@ -211,19 +222,25 @@ public final class FeederCore {
     if (now >= heartbeatAtNanos) {
       heartbeatAtNanos = now + AgentLinkTimings.heartbeatNanos(false);
       links.values().stream()
-          .filter(link -> link.uplink == null)
+          .filter(link -> link.uplink == null && link.hello != null)
           .forEach(link -> link.child.send(START_OVER));
     }
   }
 
   private void place(Link link, long now) {
     Uplink wanted = uplinkFor(link, now);
-    if (link.hello != null && wanted != link.uplink) {
+    if (wanted != link.uplink) {
       if (link.uplink != null) {
-        link.child.send(START_OVER);
+        startOver(link);
       }
       attach(link, wanted, now);
     }
+  }
+
+  /** The child answers with a new Hello, so opening its link before that would be done in vain. */
+  private static void startOver(Link link) {
+    link.hello = null;
+    link.child.send(START_OVER);
   }
 
   private @Nullable Uplink uplinkFor(Link link, long now) {

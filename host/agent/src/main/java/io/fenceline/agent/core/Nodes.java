@@ -447,8 +447,14 @@ final class Nodes {
         || (node.state.getInTouch()
             ? hasMissedAnElection(node, nowNanos)
             : isLeftOut(node, nowNanos))
-        || (position < target && (lags || stalled))
+        || (position < target && (stalled || (lags && hasUntriedOther(nowNanos))))
         || nowNanos - unansweredSinceNanos > timeoutNanos;
+  }
+
+  /** When all are slow, going to and fro among them would only add to their work. */
+  private boolean hasUntriedOther(long nowNanos) {
+    Node next = bestOther(true, nowNanos);
+    return next != null && nowNanos >= next.avoidUntilNanos;
   }
 
   /**

@@ -94,6 +94,24 @@ class FallbackTest {
     assertThat(direct.choose(2_001 * MILLIS, 0)).isFalse();
   }
 
+  @Test
+  void aHostTriesEachOfItsParentsOnceWhenEachLagsInTurn() {
+    Nodes direct = new Nodes(3, 0, new Stagger(0));
+    int choices = 0;
+    for (long millis = 1_000; millis < 20_000; millis += 50) {
+      long lag = millis < 12_000 ? 0 : 600;
+      for (int node = 0; node < 3; node++) {
+        long position = node == direct.primary() ? millis - lag : millis;
+        direct.heard(node, millis * MILLIS);
+        direct.introduced(
+            node, NodeState.newBuilder().setInTouch(true).setPosition(position).build(), 0);
+      }
+      direct.fed(millis * MILLIS, false);
+      choices += direct.choose(millis * MILLIS, millis - lag) ? 1 : 0;
+    }
+    assertThat(choices).isEqualTo(3);
+  }
+
   private void hear(int node, boolean inTouch, long millis) {
     nodes.heard(node, millis * MILLIS);
     nodes.introduced(node, NodeState.newBuilder().setInTouch(inTouch).build(), 0);

@@ -215,6 +215,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [lease-model](lease-model.md): The Spin model counts time left instead of reading clocks.
 - [simulator](simulator.md): The product's cores run on a fake consensus, network and clock.
 - [the-judges-excuse](the-judges-excuse.md): A host that must wait for its table is excused once, and seeds of its own try that excuse.
+- [reading-the-manual](reading-the-manual.md): The manual was read against the code, and names with several meanings were parted.
 - [second-reading](second-reading.md): Which changed tests were weaker, and three faults in how updates are read.
 - [drill-effects](drill-effects.md): What counts as an effect in the drill, so that a late one shows.
 - [drill-faults](drill-faults.md): Each part of a drill derives its faults from the workload, and takes no commands.

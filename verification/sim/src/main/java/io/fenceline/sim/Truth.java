@@ -1,6 +1,5 @@
 package io.fenceline.sim;
 
-import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HoldRequest;
 import io.fenceline.protocol.pb.LiftRequest;
@@ -98,9 +97,7 @@ final class Truth {
     }
     committed(request.getLift(), entry);
     long orderedMicros = parsed.getRequest().getOrdered().getEarliestMicros();
-    for (Request each : Requests.of(parsed.getRequest())) {
-      each.getGrant().getItemsList().forEach(item -> granted(item, orderedMicros));
-    }
+    request.getGrant().getItemsList().forEach(item -> granted(item, orderedMicros));
     if (parsed.hasExpiry()) {
       expire(parsed.getExpiry().getPassedMicros(), entry);
     }

@@ -5,11 +5,11 @@ import io.fenceline.log.intake.Beat;
 import io.fenceline.log.intake.DueWithdrawals;
 import io.fenceline.log.intake.EndSettler;
 import io.fenceline.log.intake.Expirer;
-import io.fenceline.log.intake.GrantGatherer;
 import io.fenceline.log.intake.HoldsStarter;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
 import io.fenceline.log.intake.RequestWeigher;
+import io.fenceline.log.intake.RevokeGatherer;
 import io.fenceline.log.intake.Tidier;
 import io.fenceline.log.ledger.EndDates;
 import io.fenceline.log.ledger.Ledger;
@@ -77,7 +77,7 @@ final class Leader {
   private final RequestWeigher weigher;
   private final Reads reads;
   private final Beat beat;
-  private final GrantGatherer gatherer = new GrantGatherer(this::order);
+  private final RevokeGatherer gatherer = new RevokeGatherer(this::order);
   private final Set<TableKey> amending = new HashSet<>();
   private int requestsInFlight;
   private long lastEvictionNanos;
@@ -210,17 +210,17 @@ final class Leader {
     } else {
       // Only an entry brings an earlier release's rows to the form that reads need.
       order(
-          OrderedRequest.newBuilder()
-              .setRequest(Request.newBuilder().setSync(SyncRequest.getDefaultInstance())),
+          Request.newBuilder().setSync(SyncRequest.getDefaultInstance()).build(),
           answer -> then.accept(answer == null ? null : ledger.read(request)));
     }
   }
 
-  private void order(OrderedRequest.Builder request, Consumer<@Nullable Answer> then) {
-    Runnable committed = stages.startCommit(request.getRequest());
+  private void order(Request request, Consumer<@Nullable Answer> then) {
+    Runnable committed = stages.startCommit(request);
     requestsInFlight++;
     propose(
-        LogEntry.newBuilder().setRequest(request.setOrdered(time.get())),
+        LogEntry.newBuilder()
+            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
         answer -> {
           requestsInFlight--;
           if (answer != null) {

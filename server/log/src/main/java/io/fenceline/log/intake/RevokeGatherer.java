@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Gives the single revokes that reach the leader in one turn of its thread one log entry for each
  * requester. It waits for nothing: what has come is sent on at the turn's end.
  */
-final class RevokeGatherer {
+public final class RevokeGatherer {
   /** Small enough that a burst's first entries commit while its last are still being read. */
   static final int MAX_WEIGHT = 320;
 
@@ -35,14 +35,14 @@ final class RevokeGatherer {
   private final Map<String, Group> byRequester = new LinkedHashMap<>();
 
   /** Takes what puts a request into the log, and gives its answer, or null if it was abandoned. */
-  RevokeGatherer(BiConsumer<Request, Consumer<@Nullable Answer>> order) {
+  public RevokeGatherer(BiConsumer<Request, Consumer<@Nullable Answer>> order) {
     this.order = order;
   }
 
   /**
    * Has a request ordered: at once, unless it is a single revoke with no case, or a group of them.
    */
-  void add(Request request, int weight, Consumer<@Nullable Answer> then) {
+  public void add(Request request, int weight, Consumer<@Nullable Answer> then) {
     boolean single =
         request.getRevoke().getTargetsCount() == 1
             && request.getRevoke().getCaseReference().isEmpty();
@@ -68,7 +68,7 @@ final class RevokeGatherer {
     group.weight += weight - RequestWeigher.ENTRY_WEIGHT;
   }
 
-  void flush() {
+  public void flush() {
     List<Group> groups = List.copyOf(byRequester.values());
     byRequester.clear();
     for (Group group : groups) {

@@ -272,13 +272,7 @@ public final class Ledger {
         found(entry.getFound());
         recoveries.payAfterRestore(owed -> applyOwed(owed, entry.getFound().getAt()));
       }
-      case REQUEST -> {
-        if (entry.getRequest().getGrantsCount() > 0) {
-          grantEach(entry.getRequest(), ahead, answer, answered);
-        } else {
-          request(entry.getRequest(), ahead, answer, answered);
-        }
-      }
+      case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> {
         registry.apply(entry.getRegistry());
         migration.registryChanged();
@@ -581,19 +575,6 @@ public final class Ledger {
         asOf(),
         epochs::isLive,
         number -> number < numbers.pinned() || CellValues.isHeld(epochs.cells().get(number)));
-  }
-
-  /** None of them sees the rows that another has written, so each is of another patient. */
-  private void grantEach(
-      OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
-    OrderedRequest.Builder alone = OrderedRequest.newBuilder().setOrdered(ordered.getOrdered());
-    for (int i = 0; i < ordered.getGrantsCount(); i++) {
-      Answer.Builder own = Answer.newBuilder();
-      request(alone.setRequest(ordered.getGrants(i)).build(), ahead.ofGrant(i), own, answered);
-      if (answered) {
-        answer.addEach(own);
-      }
-    }
   }
 
   private void request(

@@ -13,7 +13,6 @@ import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +54,8 @@ public final class ReadAhead {
   private final @Nullable Patient[] patients;
   private final @Nullable HashedKey[] unusedKeys;
 
-  /** For each of the entry's requests, whether its call had a key that was unused. */
-  private final BitSet unusedCalls = new BitSet(0);
+  /** Whether the call had a key that was unused. */
+  private boolean unusedCall;
 
   private final AsOf asOf;
 
@@ -80,7 +79,6 @@ public final class ReadAhead {
     Request request = entry.getRequest().getRequest();
     return Requests.isFed(request)
         || request.hasGrant()
-        || entry.getRequest().getGrantsCount() > 0
         || request.hasWriteConsents()
         || Requests.isRead(request)
         || entry.hasTidy();
@@ -94,14 +92,11 @@ public final class ReadAhead {
       IdempotencyKeys keys,
       CallKeys calls,
       AsOf asOf) {
-    List<Request> requests = Requests.of(entry.getRequest());
-    Request request = requests.size() == 1 ? requests.getFirst() : asOneBatch(requests);
+    Request request = entry.getRequest().getRequest();
     List<Target> targets =
         entry.hasTidy() ? Tidying.targets(entry.getTidy()) : Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
-    for (int i = 0; i < requests.size(); i++) {
-      ahead.unusedCalls.set(i, calls.wasUnused(requests.get(i), asOf.keyedCalls()));
-    }
+    ahead.unusedCall = calls.wasUnused(request, asOf.keyedCalls());
     RareRows rare = new RareRows(rows, apps, costs);
     rare.touch(request);
     if (costs.hasLargeRows() && RequestCosts.excess(costs.of(request, Map.of())) == null) {
@@ -139,24 +134,11 @@ public final class ReadAhead {
     return ahead;
   }
 
-  private static Request asOneBatch(List<Request> grants) {
-    Request.Builder batch = Request.newBuilder();
-    grants.forEach(each -> batch.getGrantBuilder().addAllItems(each.getGrant().getItemsList()));
-    return batch.build();
-  }
-
   /** Whether the call is known to be no repeat. Loading a snapshot makes other rows. */
   boolean isFirstCopy(Request request, Rows rows, CallKeys calls) {
-    return unusedCalls.get(0)
+    return unusedCall
         && rows.equals(asOf.rows())
         && calls.isStillUnused(request, asOf.keyedCalls());
-  }
-
-  /** What was read for one of the grants that share an entry. */
-  ReadAhead ofGrant(int place) {
-    ReadAhead part = only(List.of(place));
-    part.unusedCalls.set(0, unusedCalls.get(place));
-    return part;
   }
 
   /**

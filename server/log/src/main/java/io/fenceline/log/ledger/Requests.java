@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.ConfirmItem;
 import io.fenceline.protocol.pb.GrantItem;
-import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -66,11 +65,6 @@ public final class Requests {
         || request.getConfirm().getPreview()
         || (request.hasErasures() && !request.getErasures().getProve())
         || request.hasSync();
-  }
-
-  /** The one request of an entry, or its several grants. */
-  public static List<Request> of(OrderedRequest ordered) {
-    return ordered.getGrantsCount() > 0 ? ordered.getGrantsList() : List.of(ordered.getRequest());
   }
 
   public static List<Target> targets(Request request) {

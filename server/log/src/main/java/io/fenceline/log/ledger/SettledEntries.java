@@ -46,7 +46,7 @@ public final class SettledEntries {
   public List<Request> unsettled() {
     return waiting.values().stream()
         .filter(LogEntry::hasRequest)
-        .flatMap(entry -> Requests.of(entry.getRequest()).stream())
+        .map(entry -> entry.getRequest().getRequest())
         .toList();
   }
 }

@@ -28,41 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Single grants that come together share an entry, and no caller can tell. */
-class SharedEntriesTest extends OnOneNode {
-  @Test
-  void grantsAndRevokesOfOtherPatientsTakeOneEntryEachHoweverTheyAlternate() {
-    int before = node.entries.size();
-
-    List<Answer> answers =
-        askTogether(
-            IntStream.range(0, 40)
-                .mapToObj(i -> i % 2 == 0 ? granting(labsOf(i), 0) : revoking("", labsOf(i)))
-                .toList());
-
-    assertThat(node.entries.subList(before, node.entries.size()))
-        .filteredOn(entry -> parsed(entry).hasRequest())
-        .hasSize(2);
-    assertThat(answers.stream().flatMap(answer -> answer.getGrantsList().stream()))
-        .extracting(GrantState::getTicket)
-        .hasSize(20)
-        .doesNotHaveDuplicates();
-  }
-
-  @Test
-  void grantsTakeAsManyEntriesAsOnePatientHas() {
-    int before = node.entries.size();
-
-    askTogether(
-        IntStream.range(0, 30)
-            .mapToObj(i -> granting(target("p" + i / 3, "diary", "s" + i % 3), 0))
-            .toList());
-
-    assertThat(node.entries.subList(before, node.entries.size()))
-        .extracting(entry -> parsed(entry).getRequest().getGrantsCount())
-        .containsExactly(10, 10, 10);
-  }
-
+/** Requests that come in one beat are answered as if each had come alone. */
+class OneBeatTest extends OnOneNode {
   @Test
   void aRevokeOfAWholeAppPassesNoGrant() {
     Target app = target("", "diary", "");
@@ -138,7 +105,6 @@ class SharedEntriesTest extends OnOneNode {
       node.entries.forEach(
           entry -> follower.ledger.apply(entry.index(), parsed(entry), ReadAhead.NONE, false));
 
-      assertThat(node.entries).anyMatch(entry -> parsed(entry).getRequest().getGrantsCount() > 2);
       assertThat(states(follower.ledger)).isEqualTo(states(node.ledger));
     }
   }

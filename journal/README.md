@@ -104,7 +104,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [doubts](doubts.md): Asking the hosts during the first commit was built, did not pay, and was removed.
 - [commit-roofline](commit-roofline.md): The targets that the commit still misses, a pause that spoiled its tail, and what would close the gap.
 - [one-loop](one-loop.md): A sleeping loop lends itself to its caller, and the fleet's answers clock the beat. The CPU in a storm nearly halved, and receipts got no quicker.
-- [a-round-by-stages](a-round-by-stages.md): Where a lone revoke's 5 ms and a round's 6.6 go, what the compiler has to do with it, and why grants now share entries.
+- [a-round-by-stages](a-round-by-stages.md): Where a lone revoke's 5 ms and a round's 6.6 go, what the compiler has to do with it, and why grants do not share entries.
 - [one-sync](one-sync.md): How an append came to take one sync and still survive rot, and which hand-offs left the commit.
 - [cached-blocks](cached-blocks.md): Where a single revoke's CPU goes, and how the peak rate was won back.
 - [parents-stay-put](parents-stay-put.md): Why a healthy fleet kept starting over, and why one verdict on a slow follower remains.

@@ -92,6 +92,22 @@ At 7.6 cores for 16,000 operations a second, the log is far from the target of 4
 
 I chose that over merging the grants into one batch. A batch fails whole, so one patient at a limit would have refused the others.
 
+### It was taken out
+`verification/bench/suite peak` ran three times in turn on 32 cores, with sharing (3dce7425) and with only that deleted. The rule was set beforehand: keep it if the log's CPU is lower in every pair, and by 5% at the median.
+
+| | shared entries | an entry for each grant |
+| --- | --- | --- |
+| The log's cores | 6.75, 7.38, 7.32 | 6.88, 6.21, 7.38 |
+| The whole machine's CPU, s | 856, 852, 838 | 861, 857, 827 |
+| A receipt, p50 / p99 ms | 20.9 / 41, 8.1 / 20, 9.4 / 23 | 10.8 / 41, 20.9 / 46, 13.3 / 32 |
+| A grant | 10.8 / 26, 3.7 / 11, 4.5 / 14 | 5.1 / 22, 10.6 / 27, 6.3 / 19 |
+| Time that the machine's cores waited for its host, s | 404, 73, 101 | 441, 372, 162 |
+
+**The CPU is the same within 1%,** where I had expected a tenth less. The times are better with sharing in two pairs of three, but they mostly follow the last row, and it had the two quietest runs. So a gain in time is neither shown nor ruled out.
+My guess at the reason is that a beat's entries already share one append and one sync, so an entry of its own costs a grant only its parsing and the head row.
+
+It cost a field in the log's format and a rule for which requests may pass each other, so it was deleted before any release had it. [The patch](shared-grants.patch) brings it back. Reading a grant's key once, and the tests that compare a beat's answers with lone ones, stayed.
+
 ## Not built, and what each could give
 | idea | by the trace |
 | --- | --- |

@@ -142,6 +142,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A connection that broke during a catch-up ruined the node](broken-catch-up-ruins-the-node.md)
 - [The client crashed beside HAPI 8.4](client-crashes-beside-hapi.md)
 - [The Java client stayed cut off after the network had healed](client-stays-cut-off-after-heal.md)
+- [A crash of PostgreSQL could undo deletions that had been stated](crash-undoes-stated-purge.md)
 - [A consumer that had been dropped from its group failed to close](dropped-consumer-fails-to-close.md)
 - [The end of a part dropped changes that a later transaction confirmed](end-of-part-drops-changes.md)
 - [An entity that Hibernate had enhanced could not be loaded](enhanced-entity-cannot-load.md)
@@ -269,6 +270,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A padded id makes a live value look damaged](padded-id-damages-live-value.md)
 - [The purge fails on ordinary tables](purge-never-sweeps-ordinary-tables.md)
 - [A Python write dropped the end of an array](python-write-drops-end-of-array.md)
+- [A receiver whose app was spelt in decomposed Unicode was told nothing](receiver-in-other-unicode-hears-nothing.md)
 - [`recover lost` refused a file that was not UTF-8](recover-lost-refuses-latin-1.md)
 - [A replaced row dies with its old grant](replaced-row-dies-with-old-grant.md)
 - [A second header passed for a repeat](second-header-is-taken-for-a-repeat.md)
@@ -292,7 +294,6 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 
 ## Something old or repeated acted as new
 
-- **Open:** [A delayed statement can hide a store's restore](delayed-statement-hides-restore.md)
 - **Open:** [A deleted Consent's grant stayed held after a whole export](deletion-on-incomplete-page-stays-held.md)
 - **Open:** [A new consent meets a held withdrawal](new-consent-meets-held-withdrawal.md)
 - **Limit:** [A send whose answer is lost is stored twice](kafka-send-is-stored-twice.md)
@@ -302,6 +303,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A Consent's earlier end was ignored](consent-earlier-end-ignored.md)
 - [A copy of a finished file ended newer consents](copied-file-revokes-again.md)
 - [Correcting a withdrawal's date revoked a newer grant](corrected-withdrawal-revokes-newer-grant.md)
+- [A delayed statement could hide a store's restore](delayed-statement-hides-restore.md)
 - [A deletion was ignored after a server's numbers began again](deletion-ignored-after-renumbering.md)
 - [Evidence acted again for a token of another name](evidence-acts-again-for-another-token.md)
 - [A second `revoke --evidence` said that a revoke was not sent](evidence-denies-what-it-sent.md)
@@ -417,6 +419,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A node that stopped just after a start could not restart beside a loss](stop-just-after-start-voids-mark.md)
 - [A stopped node went on making its start-up cache](stopped-node-goes-on-making-its-cache.md)
 - [A Consent that HAPI had committed got no grant](stored-consent-lacks-grant.md)
+- [Two tokens' readers raced in the stream](two-tokens-race-in-the-stream.md)
 - [An unfinished restore founds an empty cluster](unfinished-restore-founds-empty-cluster.md)
 - [A zip's close threw another job's revoke](zip-close-throws-anothers-revoke.md)
 
@@ -513,6 +516,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [After a restore, answers stated as fact what the missing history may hide](restore-gap-stated-as-fact.md)
 - [No key can be added after a restore](restore-refuses-new-keys.md)
 - [Backfill is silent about rows from before a restore](restore-strands-rows.md)
+- [A restore or a recovery brought sign-ins back](restore-undoes-bar-of-pool.md)
 - [A restore undid a Consent's denial, and a portal's earlier end](restore-undoes-consents-revoke.md)
 - [A corrected export held nothing for a break in the first of two gaps](second-confirm-misses-first-gap.md)
 - [A second recovery refused the hosts' files](second-recovery-refuses-hosts-tables.md)
@@ -790,7 +794,6 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - **Open:** [Heavy requests and very large fleets cost leases](heavy-load-costs-leases.md)
 - **Open:** [A mass of end dates pauses work, and lookups lag behind hosts](mass-of-ends-pauses-work.md)
 - **Open:** [A new owner reads everything since the first kept job](new-owner-rereads-since-kept-job.md)
-- **Open:** [One app can use up a patient's limits](one-app-uses-up-a-patient.md)
 - **Open:** [A listener's tasks filled the guard, and refused each other's commits](tasks-crowd-each-other-out.md)
 - **Limit:** [A new leader is slow at first](new-leader-is-cold.md)
 - **Limit:** [A patient's history stops after 10,000 revokes](old-endings-are-slow.md)
@@ -819,6 +822,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [One patient's limit of holds stopped `recover confirm`](limit-of-holds-stops-recover-confirm.md)
 - [Loads within the stated limits ended the sidecar](load-within-limits-ends-sidecar.md)
 - [Long scopes that ended together stopped every node](long-scopes-ending-together-kill-every-node.md)
+- [One app could use up a patient's limits](one-app-uses-up-a-patient.md)
 - [One busy revoker shut out everyone's grants](one-revoker-shuts-out-all-grants.md)
 - [One token can use up a kind of request](one-token-uses-up-a-kind.md)
 - [One token could use up all apps for good](one-token-uses-up-all-apps.md)
@@ -861,6 +865,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [Four claims of the manual were not true of the code](manual-misstates-the-core.md)
 - [The observing mode did not name the statements that protection will refuse](observing-misses-table-refusals.md)
 - [A receipt said that nobody exported data while an observing component did](observing-receipt-says-stopped.md)
+- [`verify` said too much of a case](older-erasure-report-passes-for-the-case.md)
 - [A revoked scope was shown as live](other-scope-shown-as-live.md)
 - [Part of a case passed for the whole](part-of-case-passes-for-whole.md)
 - [A pending receipt said that a silent component had stopped](pending-receipt-says-stopped.md)
@@ -911,6 +916,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A missing archived file went unnamed](survivor-restore-hides-missing-archive.md)
 - [A `GuardedTable` failed once after a migration](table-fails-once-after-migration.md)
 - [`verify` of several files dropped its warnings](verify-of-many-drops-warnings.md)
+- [A witnessed bundle did not verify once a store was declared](witnessed-bundle-fails-beside-a-store.md)
 - [`RandomAccessFile.writeBytes` ignored an abort](write-bytes-ignores-abort.md)
 
 ## A fix or a rule reached too far

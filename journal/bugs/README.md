@@ -1,24 +1,24 @@
 # The bugs, by cause
 
-This folder has 920 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 926 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
 has checked them, and many bugs would fit two kinds, so the counts are rough.
 
-An entry is *open* if all or part of it is among the [known issues](../../docs/known-issues.md) of release 0.6.0, as 57
+An entry is *open* if all or part of it is among the [known issues](../../docs/known-issues.md) of release 0.6.0, as 55
 are. Another 11 are *limits* that the manual states. The others are closed. Entries are seldom updated, so where one
 calls itself open or fixed, the index is the later word. These known issues have no entry of their own:
 `tests-fail-now-and-then`.
 
 | Kind of mistake | Entries | Open |
 | --- | --- | --- |
-| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 77 | 3 |
+| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 77 | 2 |
 | [Tickets did not follow the data](#tickets-did-not-follow-the-data) | 69 | 3 |
-| [An outside system behaved otherwise than assumed](#an-outside-system-behaved-otherwise-than-assumed) | 54 | 1 |
-| [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 49 | 9 |
-| [Two steps were taken for one](#two-steps-were-taken-for-one) | 47 | 2 |
-| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 47 | 1 |
+| [An outside system behaved otherwise than assumed](#an-outside-system-behaved-otherwise-than-assumed) | 55 | 1 |
+| [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 49 | 8 |
+| [Two steps were taken for one](#two-steps-were-taken-for-one) | 48 | 2 |
+| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 48 | 1 |
 | [A job counted as done, or as failed, too soon](#a-job-counted-as-done-or-as-failed-too-soon) | 45 | 1 |
 | [A wait had no limit, or watched the wrong thing](#a-wait-had-no-limit-or-watched-the-wrong-thing) | 45 | 0 |
 | [What was remembered had gone stale, or was forgotten](#what-was-remembered-had-gone-stale-or-was-forgotten) | 44 | 1 |
@@ -27,12 +27,12 @@ calls itself open or fixed, the index is the later word. These known issues have
 | [A fix or a rule reached too far](#a-fix-or-a-rule-reached-too-far) | 38 | 1 |
 | [A name was taken for the thing](#a-name-was-taken-for-the-thing) | 34 | 0 |
 | [Bytes outlived their permit](#bytes-outlived-their-permit) | 33 | 6 |
+| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 30 | 5 |
 | [A clock was trusted](#a-clock-was-trusted) | 29 | 1 |
-| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 29 | 5 |
 | [A failure passed for success](#a-failure-passed-for-success) | 29 | 0 |
-| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 27 | 0 |
+| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 28 | 0 |
+| [Text was read wrongly](#text-was-read-wrongly) | 26 | 0 |
 | [The design has a price](#the-design-has-a-price) | 26 | 18 |
-| [Text was read wrongly](#text-was-read-wrongly) | 25 | 0 |
 | [Stored bytes were trusted](#stored-bytes-were-trusted) | 21 | 0 |
 | [A doubt led to a step that cannot be undone](#a-doubt-led-to-a-step-that-cannot-be-undone) | 15 | 0 |
 | [The test was wrong](#the-test-was-wrong) | 15 | 1 |
@@ -82,7 +82,7 @@ Read that system's source, and test on the real one with its unusual settings. A
 - [A rewritten batch stores one row](rewritten-batch-loses-rows.md)
 - [A repeated `finish` confirmed an export that the disk had lost](second-finish-confirms-lost-export.md)
 - [The export server answered nothing beside the AWS SDK](export-breaks-beside-aws-sdk.md)
-- [All 54](INDEX.md#an-outside-system-behaved-otherwise-than-assumed)
+- [All 55](INDEX.md#an-outside-system-behaved-otherwise-than-assumed)
 
 ### A clock was trusted
 
@@ -113,7 +113,7 @@ strictly, use no locale, and refuse what is ambiguous. Ask the server what SQL d
 - [A change of locale sets sound data aside](locale-change-discards-log.md)
 - [A comment or a quote hid a call that no rollback undoes](comment-hides-lasting-call.md)
 - [A null part widened a revoke in Java](java-null-part-widens-revoke.md)
-- [All 25](INDEX.md#text-was-read-wrongly)
+- [All 26](INDEX.md#text-was-read-wrongly)
 
 ### Someone was trusted too far
 
@@ -147,7 +147,7 @@ let any survivor finish it, as [HAPI's outbox](../hapi-outbox.md) does.
 - [`revoke --evidence` ended grants that were given while it ran](evidence-ends-new-grants.md)
 - [A Consent that HAPI had committed got no grant](stored-consent-lacks-grant.md)
 - [A killed command left an empty configuration file](interrupted-command-empties-config.md)
-- [All 47](INDEX.md#two-steps-were-taken-for-one)
+- [All 48](INDEX.md#two-steps-were-taken-for-one)
 
 ### A job counted as done, or as failed, too soon
 
@@ -178,7 +178,7 @@ needs a test after a restore, after a recovery and after both. Make the gap a fa
 - [Consents gave a breached app its grants back after a restore](restore-brings-grants-back.md)
 - [A recovery after a restore revoked valid grants](recovery-after-restore-revokes-valid-grants.md)
 - [A corrected export held nothing for a break in the first of two gaps](second-confirm-misses-first-gap.md)
-- [All 29](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
+- [All 30](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
 
 ### An earlier release was forgotten
 
@@ -276,7 +276,7 @@ A receipt, the console, the status or the manual worded a fact too strongly, or 
 - [A receipt said that nobody exported data while an observing component did](observing-receipt-says-stopped.md)
 - [A lifted hold's receipt said that work had stopped](lifted-hold-says-work-stopped.md)
 - [The console called a running case complete](running-case-looks-complete.md)
-- [All 47](INDEX.md#an-answer-said-more-or-less-than-was-known)
+- [All 48](INDEX.md#an-answer-said-more-or-less-than-was-known)
 
 ## How the work was done
 
@@ -288,7 +288,7 @@ every other caller that has the same need.
 - [A revoke under an older hold split the nodes' ledgers](revoke-under-older-hold-splits-ledgers.md)
 - [`recover confirm` freed a grant that its export denied](confirm-frees-denied-grant.md)
 - [`RandomAccessFile.writeBytes` ignored an abort](write-bytes-ignores-abort.md)
-- [All 27](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
+- [All 28](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
 
 ### A fix or a rule reached too far
 

@@ -16,6 +16,7 @@ import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
 import ca.uhn.fhir.rest.server.interceptor.auth.IAuthRule;
 import ca.uhn.fhir.rest.server.interceptor.auth.RuleBuilder;
 import ca.uhn.fhir.rest.server.provider.HashMapResourceProvider;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
@@ -24,6 +25,7 @@ import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.catalina.startup.Tomcat;
 import org.awaitility.Awaitility;
 import org.hl7.fhir.instance.model.api.IBaseResource;
@@ -313,6 +316,41 @@ class HapiServerIT {
     }
     assertThat(state(observations)).isEqualTo(before);
     assertThat(meanwhile).singleElement().extracting(GrantState::hold).isNotNull();
+  }
+
+  @Test
+  @KnownBug(name = "failed-commit-still-revokes", failsWith = "the grant of a full record")
+  void norDoesOneOfAPatientWhoseRecordIsFull() throws Exception {
+    put(201);
+    GrantState before = state(observations);
+    fillTheRecord();
+    assertThat(state(observations)).isEqualTo(before);
+    IAnonymousInterceptor fail =
+        (pointcut, parameters) -> {
+          throw new IllegalStateException("the store fails");
+        };
+    IInterceptorService hooks = server.getInterceptorService();
+    hooks.registerAnonymousInterceptor(
+        Pointcut.STORAGE_PRESTORAGE_RESOURCE_UPDATED, AFTER_FENCELINE, fail);
+    try {
+      put(500, "/status='inactive'");
+    } finally {
+      hooks.unregisterInterceptor(fail);
+    }
+    assertThat(state(observations)).as("the grant of a full record").isEqualTo(before);
+  }
+
+  /** Loads Consents in ever smaller batches, until the log has no room for one more. */
+  private void fillTheRecord() {
+    for (int batch = 1_024; batch > 0; ) {
+      JsonNode[] more =
+          Stream.generate(() -> consent(CONDITION).put("id", UUID.randomUUID().toString()))
+              .limit(batch)
+              .toArray(JsonNode[]::new);
+      if (Load.of(client, false, more).notes.stream().anyMatch(n -> n.contains("more Consents"))) {
+        batch /= 2;
+      }
+    }
   }
 
   @Test

@@ -34,7 +34,8 @@ final class Lane {
    * A lane's limits.
    *
    * @param silenceMillis how long a node may leave a probe unanswered before its calls move
-   * @param window the most requests, other than waits, that one node may have unanswered
+   * @param window the most revokes that one node may have unanswered, and the most other requests
+   *     but waits
    * @param capacity the most calls that may be open
    * @param capacityBytes the most that their bodies may take together. Revokes are taken up to
    *     twice both.
@@ -347,7 +348,7 @@ final class Lane {
       while (budget > 0 && !queue.isEmpty()) {
         if (queue.element().call.finished()) {
           queue.remove();
-        } else if (link != null && link.hasRoom(window, queue.element().call.isAlwaysALine())) {
+        } else if (link != null && link.hasRoom(window, queue.element().call)) {
           send(takeJoined(queue, link), link);
           budget--;
         } else {
@@ -410,7 +411,11 @@ final class Lane {
     }
     entry.attempts.add(link);
     Call.Attempt attempt = entry.call.next();
-    link.send(attempt.exchange(), this::answered, document -> deliver(entry, attempt, document))
+    link.send(
+            entry.call,
+            attempt.exchange(),
+            this::answered,
+            document -> deliver(entry, attempt, document))
         .onComplete(outcome -> ended(entry, link, outcome.cause()));
   }
 

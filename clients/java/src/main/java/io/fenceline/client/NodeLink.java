@@ -46,7 +46,8 @@ final class NodeLink implements NodeConnection.Listener {
   /** How long the node has said nothing while a probe was out, less this thread's own delays. */
   private long silentNanos;
 
-  private int unanswered;
+  private final Window revokes = new Window();
+  private final Window others = new Window();
   private boolean leads;
   private long leadsSinceNanos;
 
@@ -132,11 +133,22 @@ final class NodeLink implements NodeConnection.Listener {
   }
 
   /**
-   * Whether it can take a request, with fewer than {@code window} unanswered, waits aside. A line
-   * of the call stream needs no HTTP/2 stream of its own.
+   * Whether it can take the call, with fewer than {@code window} of its kind unanswered, waits
+   * aside. A line of the call stream needs no HTTP/2 stream of its own.
    */
-  boolean hasRoom(int window, boolean forLine) {
-    return connection != null && unanswered < window && (forLine || connection.hasRoom());
+  boolean hasRoom(int window, Call call) {
+    return connection != null
+        && windowOf(call).unanswered < window
+        && (call.isAlwaysALine() || connection.hasRoom());
+  }
+
+  /** Between regions, a storm of revokes alone can fill most of a window. */
+  private Window windowOf(Call call) {
+    return call.isUrgent() ? revokes : others;
+  }
+
+  private static final class Window {
+    int unanswered;
   }
 
   boolean isLeader() {
@@ -164,15 +176,16 @@ final class NodeLink implements NodeConnection.Listener {
    *
    * @param answered runs when the reply begins or the exchange fails
    */
-  Future<Void> send(Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
+  Future<Void> send(Call call, Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
+    Window window = windowOf(call);
     int weight = exchange.weight();
-    unanswered += weight;
+    window.unanswered += weight;
     return requireNonNull(connection)
         .send(
             exchange,
             () -> {
-              unanswered -= weight;
-              assert unanswered >= 0 : "a request was answered twice";
+              window.unanswered -= weight;
+              assert window.unanswered >= 0 : "a request was answered twice";
               answered.run();
             },
             reader);

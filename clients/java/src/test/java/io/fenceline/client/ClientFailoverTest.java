@@ -344,12 +344,32 @@ class ClientFailoverTest {
     IntStream.range(0, WINDOW + 3).forEach(unused -> submit());
     lane.submit(revoke("key-1").alone(), Route.HEALTHY);
     time.pass(100);
-    assertThat(n2.requests).hasSize(WINDOW);
 
-    n2.last().answer(7);
-    time.pass(5);
     assertThat(n2.requests).hasSize(WINDOW + 1);
     assertThat(n2.last().exchange.headers()).containsEntry(ApiProtocol.IDEMPOTENCY_KEY, "key-1");
+  }
+
+  @Test
+  void unansweredRevokesLeaveOtherCallsTheirWholeWindow() {
+    IntStream.range(0, WINDOW).forEach(i -> lane.submit(revoke("key-" + i).alone(), Route.HEALTHY));
+    IntStream.range(0, WINDOW + 3).forEach(unused -> submit());
+    time.pass(100);
+
+    assertThat(n2.requests).hasSize(2 * WINDOW);
+  }
+
+  @Test
+  void aRevokeThatWaitsForItsWindowStillGoesAheadOfOlderCalls() {
+    IntStream.range(0, WINDOW + 1).forEach(unused -> submit());
+    time.pass(1);
+    var query = n2.last();
+    IntStream.rangeClosed(0, WINDOW)
+        .forEach(i -> lane.submit(revoke("key-" + i).alone(), Route.HEALTHY));
+    time.pass(1);
+    query.answer(7);
+    time.pass(5);
+
+    assertThat(n2.requests).hasSize(2 * WINDOW);
   }
 
   @Test

@@ -44,6 +44,12 @@ public final class Intake {
   /** For large revokes while small ones are coming too, and wait behind them: two batches. */
   private static final int SHARED_REVOKE_BUDGET = 25_000;
 
+  /**
+   * While small requests come, which wait behind all that is in flight, only so many large revokes
+   * are, however light: one that commits while the other is applied.
+   */
+  private static final int SHARED_REVOKE_BATCHES = 2;
+
   private static final int GRANT_BUDGET = 30_000;
 
   /**
@@ -138,6 +144,7 @@ public final class Intake {
   private int bulkInFlight;
   private int effortInFlight;
   private int largeInFlight;
+  private int revokeBatchesInFlight;
   private long nanosPerItem;
   private boolean batchTimed;
   private boolean hostsLag;
@@ -237,11 +244,16 @@ public final class Intake {
       bulkInFlight += sign * pending.weight();
     } else {
       inFlight += sign * pending.weight();
+      revokeBatchesInFlight += pending.isLarge() ? sign : 0;
     }
   }
 
   private void admitLargeRevokes(long nowNanos) {
-    while (firstFits(largeRevokes, nowNanos) && nowNanos - askHostsNanos >= 0) {
+    boolean quiet =
+        nowNanos - noSmallRevokesFromNanos >= 0 && nowNanos - noSmallGrantsFromNanos >= 0;
+    while (firstFits(largeRevokes, nowNanos)
+        && (quiet || revokeBatchesInFlight < SHARED_REVOKE_BATCHES)
+        && nowNanos - askHostsNanos >= 0) {
       hostsLag = !hosts.keepUp(inFlight, nowNanos);
       if (hostsLag) {
         askHostsNanos = nowNanos + HOSTS_RETRY_NANOS;

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.GZIPInputStream;
 import liquibase.Liquibase;
 import liquibase.database.jvm.JdbcConnection;
 import liquibase.resource.DirectoryResourceAccessor;
@@ -247,6 +248,28 @@ class OwnersIT {
       assertThat(server.number(purged)).as("the tables that an upgrade would purge").isZero();
       owner("SELECT fenceline_guard.purge_by_default('results', true);" + Protection.script());
       assertThat(server.number(purged)).isOne();
+    }
+  }
+
+  /** Each old script is its release's, byte for byte. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5.0", "0.5.1"})
+  void aTableOfALaterReleaseKeepsItsRowsAndHidesTheRevokedOne(String release) throws Exception {
+    try (var server = open(false);
+        var packed = OwnersIT.class.getResourceAsStream("/protect-" + release + ".sql.gz");
+        var old = new GZIPInputStream(Objects.requireNonNull(packed))) {
+      install(new String(old.readAllBytes(), UTF_8));
+      owner("GRANT DELETE ON results TO component");
+      String rows = "SELECT hashtext(array_agg((xmin, r) ORDER BY id)::text) FROM results_stored r";
+      long before = server.number(rows);
+
+      owner(Protection.script());
+      source("postgres").verify();
+      assertThat(server.number(rows)).as("no row was rewritten").isEqualTo(before);
+      assertThat(values("postgres", "TABLE totals")).containsExactly("4");
+      assertRestores();
+      assertThat(new TablePurge(guard, source("postgres"), "results").run()).isOne();
+      assertThat(server.number("SELECT sum(value) FROM results_stored")).isEqualTo(4);
     }
   }
 

@@ -32,11 +32,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -51,6 +53,7 @@ class UpgradeTest extends OnOneNode {
   private static final Target REGRANTED = target("again", "diary", "labs");
   private static final long DAY_MICROS = 86_400_000_000L;
   private static final int OLD_REVOKES = 10_008;
+  private static final int ADMINS_RANK = 2;
 
   private Path old;
   private long nowMicros;
@@ -114,20 +117,85 @@ class UpgradeTest extends OnOneNode {
     assertThat(ask(repeat.build()).getFirstPosition()).isOne();
   }
 
+  /** That release had dropped the entries before its snapshot, so empty renewals stand for them. */
+  @Test
+  void soDoThoseOfTheThirdRelease() throws IOException, VerificationException {
+    replay("0.3.0", true);
+    assertThat(state.ledger().entryVersion()).isEqualTo(3);
+    assertThat(state.ledger().position()).isEqualTo(6);
+
+    assertAllSurviveTheUpgrade();
+    assertRevokesStand();
+  }
+
+  /**
+   * Running clusters wrote these sets too. Hold 4 is open, and hold 5 is lifted after the snapshot.
+   * A key ring has the one grant that live.tsv does not list.
+   */
+  @ParameterizedTest
+  @CsvSource({"0.5.0, 5, true", "0.5.0, 5, false", "0.5.1, 7, true", "0.5.1, 7, false"})
+  void soDoThoseOfTheReleasesWithHolds(String release, int entryVersion, boolean fromSnapshot)
+      throws IOException, VerificationException {
+    replay(release, fromSnapshot);
+    assertThat(state.ledger().entryVersion()).isEqualTo(entryVersion);
+    assertThat(state.ledger().position()).isEqualTo(9);
+
+    upgrade();
+    assertTicketsAreUnchanged(1);
+    for (long id = 1; id <= 9; id++) {
+      assertThat(assertStillServed(id).format()).isEqualTo(id >= 4 && id <= 6 ? 4 : 2);
+    }
+    assertRevokesStand();
+    Target held = target("p3", "diary", "labs");
+    assertThat(state.ledger().holds().count()).isOne();
+    assertThat(lookUp(held).getHold()).isEqualTo(4);
+    assertThat(lookUp(held).getHoldCase()).isEqualTo("c1");
+    assertThat(lookUp(target("p4", "diary", "labs")).getHold()).isZero();
+    Request.Builder lift = HoldsTest.lifting(4);
+    assertThat(ask(lift.build()).getRejection().getKind()).isEqualTo(Rejection.Kind.KIND_OUTRANKED);
+    lift.getLiftBuilder().setRank(ADMINS_RANK);
+    assertThat(ask(lift.build()).hasRejection()).isFalse();
+    assertThat(lookUp(held).getHold()).isZero();
+    assertTicketsAreUnchanged(1);
+  }
+
+  /** An end date and an idempotency key stand too. */
+  private void assertRevokesStand() throws IOException {
+    List<String> revoked = Files.readAllLines(old.resolve("revoked.txt"));
+    assertThat(revoked).hasSize(6);
+    for (String line : revoked) {
+      Ticket stored = Ticket.parse(line);
+      assertThat(stamp(stored)).isGreaterThan(stored.stamp());
+    }
+    assertThat(lookUp(target("dated", "diary", "labs")).getEndsMicros())
+        .isEqualTo(Instant.parse("2099-01-01T00:00:00Z").toEpochMilli() * 1000);
+    Request.Builder repeat = revoking("k1", target("p0", "diary", "labs")).toBuilder();
+    repeat.getRevokeBuilder().setRequester("admin");
+    assertThat(ask(repeat.build()).getFirstPosition()).isOne();
+  }
+
   private void assertAllSurviveTheUpgrade() throws IOException, VerificationException {
+    upgrade();
+    assertTicketsAreUnchanged(0);
+    for (long id = 1; id <= 6; id++) {
+      assertThat(assertStillServed(id).format()).isEqualTo(2);
+    }
+  }
+
+  private void upgrade() throws IOException {
     state.history().held(ask(revoking("", target("somebody", "", ""))).getEvent()).join();
     state.save(Files.createDirectories(directory.resolve("upgraded"))).join();
     state.load(directory.resolve("upgraded"));
 
     assertThat(state.ledger().entryVersion()).isEqualTo(Ledger.FORMAT_VERSION);
+  }
+
+  private void assertTicketsAreUnchanged(int unlisted) throws IOException {
     List<String> live = Files.readAllLines(old.resolve("live.tsv"));
-    assertThat(state.ledger().apps().liveGrants()).isEqualTo(live.size());
+    assertThat(state.ledger().apps().liveGrants()).isEqualTo(live.size() + unlisted);
     for (String line : live) {
       String[] fields = line.split("\t", -1);
       assertThat(lookUp(target(fields[0], fields[1], fields[2])).getTicket()).isEqualTo(fields[3]);
-    }
-    for (long id = 1; id <= 6; id++) {
-      assertThat(assertStillServed(id).format()).isEqualTo(2);
     }
   }
 

@@ -422,6 +422,27 @@ class EndDatesTest extends OnOneNode {
     assertThat(ownCells.values()).hasSize(10_000).doesNotHaveDuplicates();
   }
 
+  /** The sizes of the batches are part of the format of entries. */
+  @Test
+  void aMassWithLongScopesIsRevokedWholeInHalvedBatches() {
+    List<Target> mass =
+        IntStream.range(0, 15_000)
+            .mapToObj(i -> OneNode.target("p" + i, "a", "s".repeat(1_000) + i))
+            .toList();
+    for (int first = 0; first < mass.size(); first += 1_000) {
+      var request = GrantRequest.newBuilder();
+      mass.subList(first, first + 1_000).forEach(each -> request.addItems(item(each, 0, 70_000)));
+      node.ask(Request.newBuilder().setGrant(request).build());
+    }
+
+    passUntil(72_000);
+
+    assertThat(revoked()).isEqualTo(mass);
+    assertThat(events())
+        .extracting(Revoked::getItemsCount)
+        .containsExactly(2_500, 2_500, 2_500, 2_500, 2_500, 2_500);
+  }
+
   @Test
   void aMassOfEndsThatWereAllExtendedLeavesNothingToDo() {
     grantMass(20_000, _ -> 1_000);

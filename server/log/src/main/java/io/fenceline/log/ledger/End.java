@@ -10,11 +10,15 @@ import java.util.Comparator;
  *
  * @param app its grant's app, or -1 if it was stored without its grant's row
  * @param liveAt its grant is live, and still has this end, while {@link Epochs#counted} is this
+ * @param stored its bytes, or none if they were left in the store: see {@link StoredEnds#bytesOf}
  */
 @SuppressWarnings("ArrayRecordComponent") // Compared only by its place.
 record End(long micros, int grant, int app, int liveAt, byte[] stored) {
   private static final byte[] NOTHING = {};
   private static final int BYTES_BESIDE_THE_ROW = 80;
+
+  /** A patient's name and a usual scope take less. */
+  private static final int MOST_BYTES_KEPT = 256;
 
   static final Comparator<End> ORDER =
       (one, other) ->
@@ -32,9 +36,12 @@ record End(long micros, int grant, int app, int liveAt, byte[] stored) {
     return place(key.getLong(1), key.getInt(1 + Long.BYTES));
   }
 
+  /** Announcing it needs none of its bytes, so long ones are left in the store. */
   static End of(Store.Put row) {
     End place = place(ByteBuffer.wrap(row.key()));
-    return of(PackedRows.ending(place.micros, place.grant, row.value(), _ -> ""), row.value());
+    Ending ending = PackedRows.ending(place.micros, place.grant, row.value(), _ -> "");
+    boolean left = ending.hasRow() && row.value().length > MOST_BYTES_KEPT;
+    return of(ending, left ? NOTHING : row.value());
   }
 
   static End of(Ending ending, byte[] stored) {

@@ -360,7 +360,7 @@ public final class EndDates {
     if (ends.stream().allMatch(End::hasRow)) {
       return ends;
     }
-    List<Ending> endings = unpack(ends);
+    List<Ending> endings = ends.stream().map(this::unpack).toList();
     return RequestCosts.excess(ANNOUNCED_BATCHES * loadOfReading(endings)) != null
         ? ends
         : withRows(endings).stream().map(ending -> End.of(ending, ending.toByteArray())).toList();
@@ -386,10 +386,23 @@ public final class EndDates {
    * The first ends before that place, and no more than one request could bear. There must be one.
    */
   private List<Ending> takeBatch(End below, int most) {
-    List<Ending> batch = unpack(stored.first(below, most));
-    while (batch.stream().mapToInt(Ending::getSerializedSize).sum() > Limits.REQUEST_BYTES) {
-      batch = batch.subList(0, batch.size() / 2);
+    List<End> ends = stored.first(below, most);
+    List<Ending> fitting = new ArrayList<>();
+    int bytes = 0;
+    for (End end : ends) {
+      Ending ending = unpack(end);
+      bytes += ending.getSerializedSize();
+      if (bytes > Limits.REQUEST_BYTES) {
+        break;
+      }
+      fitting.add(ending);
     }
+    // Halving is part of the format of entries.
+    int count = ends.size();
+    while (count > fitting.size()) {
+      count /= 2;
+    }
+    List<Ending> batch = fitting.subList(0, count);
     while (batch.size() > 1 && RequestCosts.excess(loadOfReading(batch)) != null) {
       batch = batch.subList(0, batch.size() / 2);
     }
@@ -402,10 +415,8 @@ public final class EndDates {
     return costs.of(Request.newBuilder().setRevoke(toRead).build(), Map.of());
   }
 
-  private List<Ending> unpack(List<End> ends) {
-    return ends.stream()
-        .map(end -> PackedRows.ending(end.micros(), end.grant(), end.stored(), this::appName))
-        .toList();
+  private Ending unpack(End end) {
+    return PackedRows.ending(end.micros(), end.grant(), stored.bytesOf(end), this::appName);
   }
 
   private String appName(int number) {

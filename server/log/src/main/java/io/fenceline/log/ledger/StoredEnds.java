@@ -1,5 +1,7 @@
 package io.fenceline.log.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +98,14 @@ final class StoredEnds {
       found.addAll(read(from.orLater(bound), below, most - found.size()));
     }
     return found;
+  }
+
+  /**
+   * For an end that was just found. One that lacks its bytes came from the store, and any change
+   * since would have replaced it.
+   */
+  byte[] bytesOf(End end) {
+    return end.stored().length > 0 ? end.stored() : requireNonNull(rows.get(end.key()));
   }
 
   /** Call it often, between entries. The time may be wrong. */

@@ -103,6 +103,36 @@ class StoredEndsTest {
     assertThat(few.between(End.place(HOUR_MICROS, 39_000), End.LAST, 5_000)).hasSize(1_000);
   }
 
+  @Test
+  void aMassWithLongScopesIsWalkedWithoutTheStoreAndKeepsItsBytes() {
+    StoredEnds few = new StoredEnds(rows, Runnable::run, 15_000 * 1_000L);
+    few.first();
+    for (int grant = 0; grant < 40_000; grant++) {
+      few.put(withLongScope(grant, "s"));
+    }
+    rows.commit();
+    for (int i = 0; i < 20; i++) {
+      few.readAhead(HOUR_MICROS);
+    }
+    store.reads.clear();
+    few.put(withLongScope(39_999, "changed in this entry"));
+
+    List<End> all = few.between(End.FIRST, End.LAST, 50_000);
+
+    assertThat(store.reads).isEmpty();
+    assertThat(all).hasSize(40_000);
+    assertThat(few.bytesOf(all.get(39_998))).isEqualTo(withLongScope(39_998, "s").stored());
+    assertThat(few.bytesOf(all.getLast()))
+        .isEqualTo(withLongScope(39_999, "changed in this entry").stored());
+  }
+
+  private static End withLongScope(int grant, String first) {
+    var ending = Ending.newBuilder().setEndsMicros(HOUR_MICROS).setGrant(grant);
+    ending.getTargetBuilder().setScope(first + "s".repeat(1_000));
+    ending.getRowBuilder().setNumber(grant).setEndsMicros(HOUR_MICROS);
+    return End.of(ending.build(), ending.build().toByteArray());
+  }
+
   private void put(long micros, int grant) {
     Ending ending = Ending.newBuilder().setEndsMicros(micros).setGrant(grant).build();
     End end = End.of(ending, ending.toByteArray());

@@ -42,6 +42,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [a-regions-return](a-regions-return.md): A return has no long wait in it, but one client's window can fall behind the peak.
 - [small-rows](small-rows.md): A grant in about 50 bytes, and a migration that stops nothing.
 - [callers-shares](callers-shares.md): A caller gets more of anything only while it holds less than is free.
+- [a-modest-caller](a-modest-caller.md): It waits in the log behind others' work in flight. Two batches at a time halve that, and the goal stays missed.
 - [disk-space](disk-space.md): New grants are refused once no majority has room, and the rest of the disk is for revokes.
 - [diallers](diallers.md): A transfer lives while the node confirms progress, and every dialler tries all of a name's addresses.
 - [reusing-numbers](reusing-numbers.md): How an ended grant's number passes on.
@@ -105,6 +106,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [commit-roofline](commit-roofline.md): The targets that the commit still misses, a pause that spoiled its tail, and what would close the gap.
 - [one-loop](one-loop.md): A sleeping loop lends itself to its caller, and the fleet's answers clock the beat. The CPU in a storm nearly halved, and receipts got no quicker.
 - [a-round-by-stages](a-round-by-stages.md): Where a lone revoke's 5 ms and a round's 6.6 go, what the compiler has to do with it, and why grants do not share entries.
+- [three-missed-times](three-missed-times.md): Where the time goes with 200 agents, under a paused leader and at a start of the whole log.
 - [one-sync](one-sync.md): How an append came to take one sync and still survive rot, and which hand-offs left the commit.
 - [cached-blocks](cached-blocks.md): Where a single revoke's CPU goes, and how the peak rate was won back.
 - [parents-stay-put](parents-stay-put.md): Why a healthy fleet kept starting over, and why one verdict on a slow follower remains.

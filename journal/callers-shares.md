@@ -64,7 +64,7 @@ Each ran once on four cores of a crowded machine, after connections were shared.
 row type all held. The slowest grant beside 20,000 open revokes took 0.38 s, and a proof beside 48 summaries 0.18 s. The script for apps held in a copy whose load accepts 429. The agents' soak was not run.
 
 Two passes hide something. With 1,024 open files no node stopped, but 751 of 900 hosts had no lease. The script for long scopes first did not run, since its load was too slow here, and it ran with the ends 270 s ahead. No node
-exited, but acceptance once paused for 7 s, and a healthy component was refused for 0.75 s. That breaks the promise that 300,000 ends cost no lease, unless the starved cores caused it, which only a quiet machine can tell.
+exited, but acceptance once paused for 7 s, and a healthy component was refused for 0.75 s. That breaks the promise that 300,000 ends cost no lease, unless the starved cores caused it, which only a quiet machine can tell. It had [a cause of its own](bugs/long-scopes-ending-together-kill-every-node.md#that-cost-was-a-lease).
 
 ## What to do next
-Run `BusyCallersIT` with `ROUNDS=300` on a quiet machine, with the callers on other cores, to learn where a modest caller waits.
+Run `BusyCallersIT` with `ROUNDS=300` on a quiet machine, with the callers on other cores, to learn where a modest caller waits. That was [done](a-modest-caller.md).

@@ -104,4 +104,4 @@ A doctor that finds nothing to plant a fault in now says what the record lacks. 
 
 ## Revokes and the backlog
 A review found that a stale revoke was turned away for a backlog of grants. Now only other urgent calls count as its backlog, which `aBacklogOfGrantsTurnsNoRevokeAway` tests.
-Revokes still share the queue's limit of bytes with grants, so about 100,000 waiting calls refuse them too.
+Revokes also shared the queue's limit of bytes with grants, so about 100,000 waiting calls refused them too. They now have 64 MiB more.

@@ -30,3 +30,20 @@ script, which showed 34 exits, now shows none.
 
 ## Cost
 A mass with long scopes is read from the store when it is due, and not a minute ahead. Not timed.
+
+## That cost was a lease
+With the script's three nodes on three or four crowded cores, acceptance paused for 7 s in one run and 6 s in another, and a healthy component was refused for 0.75 and 1.2 s. The leader's trace put the pause at the mass's start.
+Only a tenth of the ends fitted in memory, and leases wait until all are announced. So the first entries read about 1 GB from the store on the core, to use 20 bytes of each end. Each later entry also unpacked 5,000 ends, to take the 625 that fit.
+
+An end that is read from the store now leaves its bytes there if they are over 256. It then takes 80 bytes, and its revoke reads the rest. A batch unpacks only as many as could fit. Neither changes what an entry does.
+
+| 100,000 such ends on one node with 1 GiB; the core's CPU, one run each | before | after |
+| --- | --- | --- |
+| Ends in memory when they are due | 35,000 | 100,000 |
+| The entry that announces them, ms | 667 | 131 |
+| The median of the 159 entries, ms | 43 | 19 |
+
+Both builds made the same receipts in the same batches. In the script, acceptance then paused for 2 s at most, and no component was refused. That is one run, on a machine whose other load was not the same.
+An earlier try did not get as far. At a load average of 350 its grants were still being made when their end came, leaders gave up for stalled disks, and the load failed. I put that down to the machine, and did not prove it.
+
+`aMassWithLongScopesIsWalkedWithoutTheStoreAndKeepsItsBytes` tests the memory, and `aMassWithLongScopesIsRevokedWholeInHalvedBatches` passes on both builds. Ends that are set within their last minute keep their bytes, so a mass of those can still fill the limit.

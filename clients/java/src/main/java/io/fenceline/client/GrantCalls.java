@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record GrantCalls(FencelineClient client, Set<String> cases) {
   /** A grant, and the id of the hold that it closes or 0. */
   record Item(Grant grant, long closes) {
-    /** Any other item names all that it changes, and so does no harm however late it comes. */
+    /** Any other item names all that it changes, and so undoes nothing once its epoch has come. */
     boolean needsKey() {
       return grant.ends() != null || grant.extended() != null;
     }
@@ -32,17 +32,16 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
 
   CompletableFuture<GrantState> one(Item item) {
     Exchange request = Exchange.post("/v1/grants", Bodies.of(item));
-    CompletableFuture<GrantState> answer =
-        client.quick(
-            FencelineClient.query(
-                item.needsKey() ? request.asGrantOnce() : request.asLine("grant"),
-                GrantState.class));
+    Query<GrantState> query =
+        FencelineClient.query(
+            item.needsKey() ? request.asGrantOnce() : request.asLine("grant"), GrantState.class);
+    CompletableFuture<GrantState> answer = client.quick(query);
     return followed(
         answer,
         answer.handle((state, failure) ->
             failure == null
                 ? next(item, state.hold(), true)
-                : next(item, holdBehind(failure), false)),
+                : next(item, holdBehind(requireFinal(query, item, failure)), false)),
         next -> next == null ? answer : one(next));
   }
 
@@ -66,6 +65,23 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
           over.complete(true);
         });
     return result;
+  }
+
+  static Throwable requireFinal(Query<?> query, Item item, Throwable failure) {
+    if (failure instanceof FencelineException refusal) {
+      Integer epoch = refusal.problem().epoch();
+      requireFinal(query, item, epoch == null ? Integer.MAX_VALUE : epoch);
+    }
+    return failure;
+  }
+
+  /** A stray copy of an item that came too early takes effect if it arrives after a revoke. */
+  private static void requireFinal(Query<?> query, Item item, int presentEpoch) {
+    if (presentEpoch < item.grant().epoch() && query.mayHaveStrayCopy()) {
+      throw Problem.Kind.UNAVAILABLE.because(
+          "a grant names an epoch that has not come, and an earlier try may still arrive once it"
+              + " has; name only an epoch that a lookup has shown");
+    }
   }
 
   private static @Nullable HeldBy holdBehind(Throwable failure) {
@@ -92,11 +108,15 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
     if (items.stream().anyMatch(Item::needsKey)) {
       request = key == null ? request.once() : request.withKey(key);
     }
-    CompletableFuture<Granted> answer = client.bulk(FencelineClient.query(request, Granted.class));
+    Query<Granted> query = FencelineClient.query(request, Granted.class);
+    CompletableFuture<Granted> answer = client.bulk(query);
     return followed(
         answer,
         answer,
         first -> {
+          first
+              .conflicts()
+              .forEach(one -> requireFinal(query, items.get(one.index()), one.epoch()));
           NavigableMap<Integer, Item> again = toAskAgain(items, first);
           if (again.isEmpty()) {
             return answer;

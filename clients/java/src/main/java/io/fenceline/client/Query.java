@@ -1,6 +1,7 @@
 package io.fenceline.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,19 +16,20 @@ record Query<T>(
     Function<byte[], T> reader,
     Predicate<T> enough,
     @Nullable String advice,
+    AtomicInteger tries,
     CompletableFuture<T> result)
     implements Call {
 
   Query(Exchange exchange, Function<byte[], T> reader) {
-    this(exchange, reader, unused -> true, null, new CompletableFuture<>());
+    this(exchange, reader, unused -> true, null, new AtomicInteger(), new CompletableFuture<>());
   }
 
   Query<T> until(Predicate<T> enough) {
-    return new Query<>(exchange, reader, enough, advice, result);
+    return new Query<>(exchange, reader, enough, advice, tries, result);
   }
 
   Query<T> advising(String advice) {
-    return new Query<>(exchange, reader, enough, advice, result);
+    return new Query<>(exchange, reader, enough, advice, tries, result);
   }
 
   /** For a request that would act twice if it were made again under another key. */
@@ -38,6 +40,11 @@ record Query<T>(
         : advising(
             "the request may or may not have been accepted, so send it again with idempotency key "
                 + key);
+  }
+
+  /** Whether another try than the one that was answered may still take effect by itself. */
+  boolean mayHaveStrayCopy() {
+    return tries.get() > 1 && !exchange.headers().containsKey(ApiProtocol.IDEMPOTENCY_KEY);
   }
 
   @Override
@@ -51,6 +58,7 @@ record Query<T>(
 
   @Override
   public Attempt next() {
+    tries.incrementAndGet();
     return new Attempt(exchange, this::received);
   }
 

@@ -4,6 +4,7 @@ import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.receipt.Receipt;
@@ -83,6 +84,27 @@ class ClientFailoverTest {
     elect(n3);
     time.pass(ClientTimings.STALL + ClientTimings.TICK);
     assertThat(requestCounts()).containsExactly(0, 1, 1);
+  }
+
+  @Test
+  void aGrantThatCameTooEarlyIsNotCalledRefusedWhileAnotherTryMayArrive() {
+    var item = new GrantCalls.Item(new Grant(Targets.grant("p", "a", "s"), 1), 0);
+    var early = Problem.Kind.EPOCH_MISMATCH.atEpoch(0, "the grant is in epoch 0");
+    var late = Problem.Kind.EPOCH_MISMATCH.atEpoch(2, "the grant is in epoch 2");
+    var query = new Query<>(Exchange.post("/v1/grants", Bodies.of(item)), json -> json);
+    n2.pause();
+    lane.submit(query, Route.HEALTHY);
+    time.pass(1);
+    assertThat(GrantCalls.requireFinal(query, item, early)).isSameAs(early);
+
+    elect(n3);
+    time.pass(500);
+
+    assertThat(requestCounts()).containsExactly(0, 1, 1);
+    assertThat(GrantCalls.requireFinal(query, item, late)).isSameAs(late);
+    assertThatThrownBy(() -> GrantCalls.requireFinal(query, item, early))
+        .isInstanceOfSatisfying(
+            FencelineException.class, e -> assertThat(e.problem().status()).isEqualTo(503));
   }
 
   @Test

@@ -37,7 +37,8 @@ final class DatabaseMark {
 
   /**
    * A copy of a running server's disk ends its recovery before the mark, however much it has
-   * written since. A dump makes its tables anew.
+   * written since. A dump makes its tables anew, and protects them only after their rows, so a mark
+   * may have been made while they were gone.
    */
   private static final String RESTORED =
       NOW
@@ -45,6 +46,8 @@ final class DatabaseMark {
           SELECT line <> was OR pg_current_wal_insert_lsn() < reached
             OR coalesce(started <> since AND pg_last_wal_replay_lsn() < reached, false)
             OR (SELECT count(*) FILTER (WHERE id <= newest) < tables AND count(*) FILTER (WHERE id > newest) > 0 FROM protected)
+            OR (SELECT count(*) > tables FROM protected WHERE id <= newest)
+            OR EXISTS (SELECT FROM protected, fenceline_guard.with_children(id::oid) AS part WHERE id > newest AND pg_relation_size(part) > 0)
           FROM present, (VALUES (?::text, ?::bigint, ?::pg_lsn, ?::bigint, ?::bigint)) mark (was, since, reached, tables, newest)
           """;
 

@@ -141,6 +141,22 @@ class DatabaseErasureIT extends Patients {
   }
 
   @Test
+  void soIsATableThatArrivesWithRowsAfterAMarkThatLackedIt() throws Exception {
+    create("CREATE TABLE older (tickets text[] NOT NULL); INSERT INTO older VALUES ($ANN)");
+    create("CREATE TABLE other (tickets text[] NOT NULL)", "other");
+    var erasure = new DatabaseErasure(own, direct(""));
+    String without = erasure.mark();
+
+    create(TABLE + "INSERT INTO t VALUES (1, $ANN), (2, $BOB)", "t");
+
+    assertThat(erasure.wasRestoredSince(without)).isTrue();
+    String with = erasure.mark();
+    assertThat(erasure.wasRestoredSince(with)).isFalse();
+    postgres.protect("component", "s.older");
+    assertThat(erasure.wasRestoredSince(with)).as("once an older table is protected").isTrue();
+  }
+
+  @Test
   void aPromotedCopyAndAnotherDatabaseAreNoticed() throws Exception {
     try (TestPostgres first = new TestPostgres()) {
       first.execute("CREATE ROLE purger LOGIN");

@@ -32,3 +32,9 @@ would pass it.
 ## Cost
 
 Auditors need the new `receipt.pub` for what is exported afterwards. Not timed.
+
+## Why the rest stays open
+
+For auditors to keep their key, its secret half must outlast the directory, so there must be a second copy. In the backup it must be sealed against the nodes, and whatever opens the seal is again a secret
+outside the backup that can be lost. The same holds for a ring. Sealing to a passphrase would make that secret smaller, and would not remove it. A refusal cannot come before the harm either, since no command can see whether a copy
+exists elsewhere. So no fix is left to try.

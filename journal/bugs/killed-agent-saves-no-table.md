@@ -66,3 +66,8 @@ refused at its start, with `--evidence-dir` as the remedy, and that fallback is 
 taken out: a container's writable home ends with the container on any file system, so the check would have found few of the
 homes that do not last. `SavedTableIT.anAgentWithNoHomeDoesNotStartUntilItIsGivenADisk` failed before. The cost is three
 looks at a directory, which were made before too.
+
+## What a further look found
+
+A sync before each report would pass that test. It puts every host's disk into every receipt, and a stalled disk would cost its host the lease. It would not close the
+bug either, since a revoke that was accepted and has reached no host is in no table. The consent system's export remains the backstop, and until it confirms a grant that grant is held.

@@ -90,3 +90,8 @@ opening. `recover apply --app NAME` is that way: it ends only the app's recovere
 That design was not built either. An operator who means a repeat and one who means a new revoke send the same request to the same state. The first needs the
 gap's ticket kept, and the second needs its data purged. Whatever hosts know, one of them gets the wrong verdict, and keeping it would leave revoked data
 unpurged. Only a refusal could ask which is meant, and a breached app's revoke must not be refused. Nobody else has tried to break this argument yet.
+
+A second model read that argument for 0.6.0, and found no way round it. It tried accepting the revoke at once and asking only before the purge. A guard has one verdict for both, so the
+tickets would have to read as held or foreign meanwhile, and those are copied, as in the table above.
+
+The other part, about 200 revokes that end nothing, is each time a real revoke of the app, for which a log that had lost nothing would purge the same data. No fix is left to try.

@@ -31,5 +31,17 @@ even if a revoke by hand came first.
 If the gap gave an ended grant's number to a stranger and held that stranger, the ended grant gets the hold.
 
 A table has numbers and no names, as promised. So no fix can have it show a hold on someone who has no number in the
-recovered state. A grant that an earlier recovery has yet to confirm has no spare value in its cell for a second hold. A
-further phase would halve the holds that a recovered grant can take, and was not tried.
+recovered state. No fix is left to try for that. Its receipt brings such a hold back.
+
+## A hold on an unconfirmed grant
+
+A grant that an earlier recovery had yet to confirm was held already, so a second hold changed no cell. Its turns now move on
+by a whole cycle when the first other hold opens, and again when the last is lifted. Every guard still reads that as the
+recovery's hold, and only a further recovery tells 5 modulo 8 from 1. A recovery starts each cell at 1 modulo 8.
+
+Two wrong turns, both caught by `GapEvidenceIT.noStepHidesWhatALaterOneShows`. Moving the cell only once would have cost no room, but
+brought a lifted hold back. And the feeds that an agent appends to its saved table had the recovery's hold in them. The saved cell had hidden
+that while the cell never moved, so the reader now takes it out of both.
+
+Such a hold takes two cycles, so after about 50 of them the band is full. The cell then stays as it is, whether it shows a hold or not.
+`aSecondRecoveryFindsAHoldOnAGrantThatTheFirstHadYetToConfirm` runs the commands. `recovery.pml` was not extended, since no verdict changes.

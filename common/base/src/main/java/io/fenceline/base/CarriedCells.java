@@ -12,8 +12,9 @@ package io.fenceline.base;
  * has risen never passes for a carried one again.
  *
  * <p>In a carried grant's cell, turns of 1 modulo 4 are the recovery's hold, and turns of 3 modulo
- * 4 are any other. Every method takes the {@code present} generation, which counts the recoveries.
- * verification/models/recovery.pml checks these rules.
+ * 4 are any other. Of the recovery's, those of 5 modulo 8 say that another hold covers it too,
+ * which only a further recovery asks. Every method takes the {@code present} generation, which
+ * counts the recoveries. verification/models/recovery.pml checks these rules.
  */
 public final class CarriedCells {
   /** Between two restores. The last band is the rest of the turns. */
@@ -47,11 +48,22 @@ public final class CarriedCells {
     return isCarried(value, present) && CellValues.turns(value) % CYCLE == UNCONFIRMED;
   }
 
+  /** Whether it is held, and as far as it shows by a recovery alone. */
+  public static boolean isOnlyUnconfirmed(int value, int present) {
+    return isUnconfirmed(value, present) && !showsAnotherHold(value);
+  }
+
+  /**
+   * An unconfirmed grant's cell, showing whether another hold covers it while its band has room.
+   */
+  public static int alsoHeld(int value, boolean held) {
+    return showsAnotherHold(value) == held ? value : cycleOnIfRoom(value);
+  }
+
   /** As {@link CellValues#canBeHeld}. A hold must not push a cell out of its band. */
   public static boolean canBeHeld(int value, int present) {
-    boolean hasRoom = (CellValues.turns(value) - 1) % BAND < BAND - RESERVED;
     return CellValues.canBeHeld(value)
-        && (hasRoom || CellValues.isHeld(value) || !isCarried(value, present));
+        && (hasRoom(value) || CellValues.isHeld(value) || !isCarried(value, present));
   }
 
   /** As {@link CellValues#canBeHeldForGood}. A last hold takes a cycle of the band's end. */
@@ -100,7 +112,8 @@ public final class CarriedCells {
 
   /** A live grant's cell after that recovery. Only if it {@link #canBeCarried}. */
   public static int unconfirmed(int value, int present) {
-    return CellValues.turns(value) == 0 ? held(value, present) : advanced(value, UNCONFIRMED);
+    int cell = CellValues.turns(value) == 0 ? held(value, present) : advanced(value, UNCONFIRMED);
+    return alsoHeld(cell, false);
   }
 
   /** Any other grant's cell after that recovery. It stays held only by an ordinary hold. */
@@ -123,6 +136,21 @@ public final class CarriedCells {
   public static int markedAsRevoked(int value, int present) {
     int turns = CellValues.turns(CellValues.freed(value));
     return CellValues.withTurns(value, Math.max(turns, BAND * present + 2) + 2);
+  }
+
+  private static boolean hasRoom(int value) {
+    return (CellValues.turns(value) - 1) % BAND < BAND - RESERVED;
+  }
+
+  private static boolean showsAnotherHold(int value) {
+    return CellValues.turns(value) % (2 * CYCLE) == CYCLE + UNCONFIRMED;
+  }
+
+  private static int cycleOnIfRoom(int value) {
+    int turns = CellValues.turns(value) + CYCLE;
+    return hasRoom(value) && turns < CellValues.MAX_TURNS
+        ? CellValues.withTurns(value, turns)
+        : value;
   }
 
   private static int advanced(int value, int phase) {

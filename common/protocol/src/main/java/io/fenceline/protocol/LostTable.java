@@ -3,6 +3,7 @@ package io.fenceline.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.MessageLite;
+import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.pb.Feed;
@@ -69,6 +70,13 @@ public final class LostTable {
     default int skipZeroes(int from, int end) {
       return from;
     }
+  }
+
+  /** A cell's value without an earlier recovery's hold, which is part of the next one's. */
+  public static int asEvidence(int cell, int value, int generation) {
+    return cell >= 0 && CarriedCells.isOnlyUnconfirmed(value, generation)
+        ? CellValues.freed(value)
+        : value;
   }
 
   /** Writes a whole table. */
@@ -230,8 +238,9 @@ public final class LostTable {
         : Arrays.copyOf(cells, Math.max(least, cells.length + cells.length / 16));
   }
 
-  private void raise(int cell, int value) throws IOException {
+  private void raise(int cell, int fed) throws IOException {
     require(-appCount <= cell && cell < grantCount);
+    int value = asEvidence(cell, fed, generation());
     if (rival != null) {
       exceedsRival |= !isWithin(value, cell, rival);
       return;

@@ -2,8 +2,6 @@ package io.fenceline.agent;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import io.fenceline.base.CarriedCells;
-import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.Table;
@@ -156,9 +154,7 @@ final class RecoveredLog {
         }
         return 0;
       }
-      return cell >= 0 && CarriedCells.isUnconfirmed(value, generation)
-          ? CellValues.freed(value)
-          : value;
+      return LostTable.asEvidence(cell, value, generation);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -313,6 +314,24 @@ class MixedReleasesTest {
     node.pass(20);
     node.ask(UPGRADED);
     assertThat(node.ask(HOLD).getFirstPosition()).isOne();
+  }
+
+  @Test
+  @KnownBug(name = "wrong-clocks-end-grants-before-upgrade", failsWith = "ended by wrong clocks")
+  void anEndInDoubtIsNotRevokedBeforeTheFleetIsDeclaredUpgraded() {
+    hear("n2", Ledger.FORMAT_VERSION);
+    hear("n3", Ledger.FORMAT_VERSION);
+    node.elect();
+    node.pass(1_000);
+    Request.Builder grant = OneNode.granting(OneNode.target("p", "a", "s"), 0).toBuilder();
+    grant.getGrantBuilder().getItemsBuilder(0).setEndsMicros(DAYS.toMicros(30));
+    assertThat(node.ask(grant.build()).getGrants(0).getTicket()).isNotEmpty();
+
+    node.wallErrorMicros = DAYS.toMicros(40);
+    node.pass(1_000);
+
+    assertThat(node.doubtsTheTime()).isTrue();
+    assertThat(node.ledger.revokeCount()).as("ended by wrong clocks").isZero();
   }
 
   private void assertThatTheVersionRisesWithin(int millis) {

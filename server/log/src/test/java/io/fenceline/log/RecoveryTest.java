@@ -109,6 +109,25 @@ class RecoveryTest {
     assertThat(node.grant(LABS, 1).getTicket()).as("the new grant's ticket").isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anUnconfirmedGrantsCellShowsAnotherHoldWhileThatIsOpen(int earlier) throws IOException {
+    holdAndLiftUpTo(earlier);
+    recover();
+    assertThat(CarriedCells.isOnlyUnconfirmed(node.ledger.cells().get(0), 1)).isTrue();
+
+    long hold = node.ask(HoldsTest.holding("c", LABS).build()).getFirstPosition();
+    assertThat(CarriedCells.isOnlyUnconfirmed(node.ledger.cells().get(0), 1)).isFalse();
+    node.ask(HoldsTest.lifting(hold).build());
+    assertThat(CarriedCells.isOnlyUnconfirmed(node.ledger.cells().get(0), 1)).isTrue();
+
+    assertThat(holdAndLiftUpTo(1_000)).isEqualTo(1_000);
+    assertThat(node.ledger.recoveries().last().orElseThrow().getUnconfirmed()).isOne();
+    assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
+    assertThat(node.ledger.recoveries().last().orElseThrow().getUnconfirmed()).isZero();
+    assertThat(node.grant(LABS, 0).getTicket()).isEqualTo(ticket);
+  }
+
   @Test
   void anAppsRevokeIsNotTakenForALift() throws IOException {
     recover();

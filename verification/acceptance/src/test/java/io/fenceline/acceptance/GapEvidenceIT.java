@@ -122,6 +122,29 @@ class GapEvidenceIT extends OnSite {
     softly.assertAll();
   }
 
+  @Test
+  void aSecondRecoveryFindsAHoldOnAGrantThatTheFirstHadYetToConfirm() throws Exception {
+    site.addHost("h1");
+    site.guard("h1");
+    List.of("bob", "hal").forEach(this::grant);
+    client.lift(client.hold(HAL, "old", "suspected").get().id(), "cleared").get();
+    Path first = new Recovery(site).backUp();
+    loseTheLog();
+    start(first);
+    site.ok("recover apply --no-table");
+    Path second = new Recovery(site).backUp();
+    Receipt held = client.hold(BOB, "new", "stolen account").get();
+    // A host that comes later saves the whole table, and not the hold's own feed.
+    site.startAgent("h1");
+    keepTable(held, "whole");
+
+    loseTheLog();
+    start(second);
+    site.ok("recover apply --table whole");
+
+    assertThat(held()).containsExactly(BOB);
+  }
+
   private void keepTable(Receipt last, String name) throws Exception {
     Path file = site.shared("h1").resolve("lost-table-" + last.cluster());
     Wait.until(

@@ -19,6 +19,7 @@ import io.fenceline.protocol.pb.Target;
 record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent, AnnouncedHolds announced) {
   private static final int FIRST_VERSION_OF_IDLE_APPS = 6;
   private static final int FIRST_VERSION_OF_ENDED_GRANTS = 7;
+  private static final int FIRST_VERSION_OF_SECOND_HOLDS = 8;
   static final int FIRST_VERSION_OF_LAST_HOLDS = 8;
 
   /**
@@ -105,6 +106,9 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent, Announced
     boolean covered = recovered || patient.holdOver(app, grant.getScope()) != null;
     boolean awaitsHold = live && CellValues.isHeld(before) && announced.include(grant);
     int cell = next(before, covered || awaitsHold, live || showsHoldOnceEnded(grant, epochs));
+    if (recovered && RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_SECOND_HOLDS) {
+      cell = CarriedCells.alsoHeld(cell, patient.holdOver(app, grant.getScope()) != null);
+    }
     epochs.cells().raiseTo(grant.getNumber(), cell);
     epochs.feed(grant, recent);
     item.setCovered(item.getCovered() + (live ? 1 : 0));

@@ -93,13 +93,15 @@ final class StoredCells {
   /** Records a hold or a lift. */
   void raiseTo(int grant, int cell) {
     if (cell != get(grant)) {
-      countIfUnconfirmed(grant);
+      if (!CarriedCells.isUnconfirmed(cell, head.getEarlierKeysCount())) {
+        countIfUnconfirmed(grant);
+      }
       cells.raise(grant, cell);
       store(grant);
     }
   }
 
-  /** Any change of a cell that a recovery holds ends that hold. */
+  /** Call it before a change that ends a recovery's hold, if the cell has one. */
   private void countIfUnconfirmed(int grant) {
     if (CarriedCells.isUnconfirmed(get(grant), head.getEarlierKeysCount())) {
       RecoveryState.Builder recovery = head.getRecoveryBuilder();

@@ -43,7 +43,16 @@ final class Nodes {
 
   private static final long MAX_BACK_OFF_NANOS = 32 * BACK_OFF_NANOS;
 
-  /** The same for one that was only cut off. Its hosts would meanwhile be fed from another site. */
+  /**
+   * A feeder stays away for up to this much longer. Its move opens hundreds of links, and all that
+   * left an overloaded log's nodes together would overload it again by returning together.
+   */
+  private static final long FEEDERS_RETURN_NANOS = 10_000 * MILLIS;
+
+  /**
+   * {@link #BACK_OFF_NANOS} for a node that was only cut off. Its hosts would meanwhile be fed from
+   * another site.
+   */
   private static final long RECOVERY_NANOS = 1_500 * MILLIS;
 
   /** After an outage, this gives a host's feeders the time to return before it goes to the log. */
@@ -74,11 +83,11 @@ final class Nodes {
       this.number = number;
     }
 
-    void backOff(long nowNanos) {
+    void backOff(long extraNanos, long nowNanos) {
       boolean again = nowNanos - avoidUntilNanos < BACK_OFF_NANOS;
       backOffNanos =
           again ? Math.clamp(2 * backOffNanos, BACK_OFF_NANOS, MAX_BACK_OFF_NANOS) : BACK_OFF_NANOS;
-      avoidUntilNanos = nowNanos + backOffNanos;
+      avoidUntilNanos = nowNanos + backOffNanos + extraNanos;
     }
 
     boolean inTouch(long nowNanos) {
@@ -307,7 +316,7 @@ final class Nodes {
 
   /** Picks the primary; true if it is another one now. */
   boolean choose(long nowNanos, long position) {
-    return choose(nowNanos, position, LAG_NANOS);
+    return choose(nowNanos, position, LAG_NANOS, 0);
   }
 
   /** A feeder knows its node's position only from heartbeats, and one of those may be late. */
@@ -315,10 +324,11 @@ final class Nodes {
     choose(
         nowNanos,
         primaryState().getPosition(),
-        LAG_NANOS + AgentLinkTimings.silentAfterNanos(false));
+        LAG_NANOS + AgentLinkTimings.silentAfterNanos(false),
+        FEEDERS_RETURN_NANOS);
   }
 
-  private boolean choose(long nowNanos, long position, long lagNanos) {
+  private boolean choose(long nowNanos, long position, long lagNanos, long returnNanos) {
     excuseOwnPause(nowNanos);
     if (position >= target) {
       noteTarget(nowNanos);
@@ -335,7 +345,7 @@ final class Nodes {
     if (current != null && failing && isRecovering(current, nowNanos)) {
       current.avoidUntilNanos = Math.max(current.avoidUntilNanos, nowNanos + RECOVERY_NANOS);
     } else if (current != null && failing) {
-      current.backOff(nowNanos);
+      current.backOff(stagger.within(returnNanos), nowNanos);
     }
     if (nowNanos - unansweredSinceNanos > timeoutNanos && ++unansweredNodes >= nodes.size()) {
       // No node has answered in time, so the network may just be slow.

@@ -4,6 +4,7 @@ import static io.fenceline.agent.core.Times.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.protocol.pb.NodeState;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** When a host that has a feeder goes to the log's nodes, and which backup a host keeps. */
@@ -110,6 +111,29 @@ class FallbackTest {
       choices += direct.choose(millis * MILLIS, millis - lag) ? 1 : 0;
     }
     assertThat(choices).isEqualTo(3);
+  }
+
+  @Test
+  void feedersThatLeftAStalledNodeTogetherReturnOneAfterAnother() {
+    int[] returnsInSecond = new int[30];
+    for (int feeder = 0; feeder < 100; feeder++) {
+      Nodes direct = new Nodes(2, 0, new Stagger(feeder / 100.0));
+      for (long millis = 0; millis < 30_000; millis += 100) {
+        boolean stalled = millis > 3_000 && millis < 4_000;
+        for (int node = stalled ? 1 : 0; node < 2; node++) {
+          direct.heard(node, millis * MILLIS);
+          direct.introduced(
+              node, NodeState.newBuilder().setInTouch(true).setPreferred(node == 0).build(), 0);
+        }
+        int before = direct.primary();
+        direct.chooseForFeeder(millis * MILLIS);
+        if (before == 1 && direct.primary() == 0) {
+          returnsInSecond[(int) (millis / 1_000)]++;
+        }
+      }
+    }
+    assertThat(IntStream.of(returnsInSecond).sum()).isEqualTo(100);
+    assertThat(IntStream.of(returnsInSecond).max()).hasValue(10);
   }
 
   private void hear(int node, boolean inTouch, long millis) {

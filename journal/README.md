@@ -71,6 +71,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [signing-in](signing-in.md): An issuer's token is exchanged once for the cluster's own, so no other request involves the issuer.
 - [shared-signals](shared-signals.md): The log is each outside receiver's queue, and a hold has an event type of its own.
 - [a-breach-day](a-breach-day.md): The whole day from the manual, through a failover, and what is left of it.
+- [breach-day-check](breach-day-check.md): The same day by a model that had only the manual, checked against its own record of grants.
 - [noticing-a-restore](noticing-a-restore.md): The log keeps a mark for each store, by which its purger tells that it was restored.
 - [records-of-erasure](records-of-erasure.md): A store's row keeps its owner's statements, and only a proven report becomes a leaf.
 - [http-api](http-api.md): One request reports both acceptance and completion, and bodies are strict.

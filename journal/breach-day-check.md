@@ -1,0 +1,37 @@
+# A breach day, checked by a stranger
+
+A model that had read only the manual ran the whole day at 606caa41, and read no source until it was over. [The first run](a-breach-day.md) was by
+a model that knew the code.
+
+## The set-up
+`fenceline up` gave three log nodes and an agent on four cores, which a build shared for half of the day. A witness, a transmitter of Shared Signals, a
+`watch` with a confined token, and `fenceline purge --store` on PostgreSQL 15 ran as processes of their own.
+
+A script made 144,487 grants of 60,015 patients to three apps, with names such as `=SUM(A1)`, `007` and `a,b` among them. Eight threads then granted, revoked grants, pairs and
+whole patients, and held and lifted patients, at about 130 calls a second. Each owned its patients, so the script's record had every patient's calls in their true order. A
+checker worked out from that record alone what each list, stream and table must hold.
+
+## The day, by the command
+| Step | Fault | Result |
+| --- | --- | --- |
+| Preview the app, hold it, and save the hold's list | | The 71,782 rows were the record's. |
+| Revoke and bar under a case, beside 79 other revokes of that case | The leader was killed as the command ran. | It ended 70,347 grants, and the app got no grant afterwards. |
+| Save the case's list, with a witness | The next leader was killed after 2,825 rows. | The 70,408 rows were the record's, each under its receipt. |
+| Follow the stream with the app's confined token | All three kills | It had the record's 6,937 events in order, with no repeat and none of another app. |
+| Push to one receiver that fails one call in 500, and let another poll | All three kills | They got the record's 6,937 and 4,622 events, and each signature was good. |
+| Purge a table of 28,896 rows, and state it | All three kills | Just the 13,737 rows of live grants were left. |
+| Leave a second store silent, and then state it by the command | | It was overdue with status 4, and then erased. Another's store and a future position were refused. |
+| Save the bundle with its report of erasure, a witness and a kept checkpoint | The third leader was killed as the command ran. | Both verifiers passed the files, and the command did so with no network. |
+
+Each of the 11,896 other revokes also ended as many grants as the record says. The first and third kills were timed by a delay, so they may have come just before the request.
+
+## An earlier run of the same day
+Another model had done this some hours before, and its account was lost. These finds of that round had been fixed by 606caa41:
+
+- [Two tokens' readers raced in the stream](bugs/two-tokens-race-in-the-stream.md).
+- [A witnessed bundle did not verify once a store was declared](bugs/witnessed-bundle-fails-beside-a-store.md).
+- [`verify` said too much of a case](bugs/older-erasure-report-passes-for-the-case.md).
+- [A receiver whose app was spelt in decomposed Unicode was told nothing](bugs/receiver-in-other-unicode-hears-nothing.md).
+- [The restore of a dump was not noticed if a sweep fell within it](bugs/slow-restore-of-a-table-is-not-noticed.md).
+
+That list is pieced together from the commits. [A crash that could undo stated deletions](bugs/crash-undoes-stated-purge.md) was found by reading in the same round.

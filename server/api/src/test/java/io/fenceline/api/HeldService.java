@@ -108,6 +108,11 @@ final class HeldService implements Service {
   }
 
   @Override
+  public Optional<Instant> wallTime() {
+    return Optional.empty();
+  }
+
+  @Override
   public boolean leads() {
     return leads;
   }

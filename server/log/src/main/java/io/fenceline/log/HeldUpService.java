@@ -83,6 +83,11 @@ record HeldUpService(ReplicatedLog.NodeView self) implements Service {
   }
 
   @Override
+  public Optional<Instant> wallTime() {
+    return Optional.empty();
+  }
+
+  @Override
   public CompletableFuture<Void> compact() {
     return refused();
   }

@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import io.fenceline.base.Clock;
 import io.fenceline.history.History;
@@ -23,6 +24,7 @@ import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.raft.time.Stamp;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Tally;
@@ -97,6 +99,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
   private volatile @Nullable Instant agreedTime;
+  private volatile Instant wallTime = Instant.EPOCH;
   private volatile @Nullable RoundTraces traces;
   private final ArchiveSettings archiveSettings = new ArchiveSettings();
 
@@ -290,6 +293,12 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
+  public Optional<Instant> wallTime() {
+    // A node that has yet to hear most wall clocks knows no lower bound from them.
+    return agreedTime().map(agreed -> Comparators.max(agreed, wallTime));
+  }
+
+  @Override
   public boolean lags() {
     return leads() ? log.isStuck() : barrier.lags();
   }
@@ -404,6 +413,10 @@ public final class LogNode implements Service, AutoCloseable {
     return state.ledger().withdrawn(credential);
   }
 
+  private static Instant earliestSecond(Stamp stamp) {
+    return Instant.ofEpochSecond(stamp.time().earliestMicros() / 1_000_000);
+  }
+
   /** Runs on the core's thread. */
   private void chores(Core core) {
     traces = core.traces();
@@ -413,10 +426,8 @@ public final class LogNode implements Service, AutoCloseable {
     barrier.step(core, state.ledger(), clock.bootNanos());
     boolean due = System.nanoTime() - lastChoresNanos >= CHORES_NANOS;
     if (due || agreedTime == null) {
-      agreedTime =
-          inTouch()
-              ? Instant.ofEpochSecond(log.roughlyNow().time().earliestMicros() / 1_000_000)
-              : null;
+      wallTime = earliestSecond(log.byWallClocks());
+      agreedTime = inTouch() ? earliestSecond(log.roughlyNow()) : null;
     }
     if (!due) {
       return;

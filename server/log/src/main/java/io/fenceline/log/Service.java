@@ -84,6 +84,12 @@ public interface Service {
    */
   Optional<Instant> agreedTime();
 
+  /**
+   * The same by the wall clocks alone, for the times that outsiders give. After those clocks have
+   * stepped ahead, {@link #agreedTime} goes on from before the step. This is never the earlier.
+   */
+  Optional<Instant> wallTime();
+
   /** Takes a snapshot on this node and drops the log entries that it covers. */
   CompletableFuture<Void> compact();
 

@@ -92,6 +92,10 @@ public final class TrustedIssuers implements AutoCloseable {
     return service.agreedTime().orElseThrow(() -> unavailable("no majority says what time it is"));
   }
 
+  private Instant wallTime() {
+    return service.wallTime().orElseThrow(() -> unavailable("no majority says what time it is"));
+  }
+
   /** In order of their names. It reads every setting, so keep it off the event loops. */
   @SuppressWarnings("ReferenceEquality") // See Service.settings.
   synchronized List<Trusted> all() {
@@ -123,7 +127,7 @@ public final class TrustedIssuers implements AutoCloseable {
       try {
         var tokens =
             new IssuerTokens(
-                registration.keys(), issuer.url(), issuer.audience(), provider, this::now);
+                registration.keys(), issuer.url(), issuer.audience(), provider, this::wallTime);
         open.put(name, new Trusted(name, setting.revision(), registration, provider, tokens));
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -17,6 +17,7 @@ Each node carries two bounds forward by its boot clock, and the leader commits t
 
 - If the boot clock bears out the wall clocks' progress within a minute, both bounds gain that progress. Otherwise they gain
   the least and the most that a boot clock of an allowed rate can have measured.
+  [Only a short span](bugs/step-that-matches-drift-is-believed.md) can be borne out.
 - Time that the leader has not measured adds only to the upper bound, unless it is under a minute.
 - A member that has measured more tells the leader its bounds. A maximum makes order and repeats harmless.
 - An end is held by the latest of the three, and revoked by the earliest. Within a minute of each other they become one.
@@ -32,7 +33,7 @@ Each node carries two bounds forward by its boot clock, and the leader commits t
 | Ask the hosts | They follow the same time server, and reboot in the same power cut. |
 
 ## What the checks found
-`time.pml` has exact boot clocks. `ClockSimulation` runs the real `LogClock` on three nodes, with steps, outages, reboots, an
+`time.pml` at first had exact boot clocks. `ClockSimulation` runs the real `LogClock` on three nodes, with steps, outages, reboots, an
 absent member and one drifting clock, and judges by the true time.
 
 The simulator broke the first version in 16 of 100 seeds. A member was away, the log then stood still for ten hours, and the

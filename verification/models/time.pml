@@ -1,6 +1,7 @@
 /*
  * The log's time, while the wall clocks step and the log is off, with or without a reboot. A member
- * may have stayed up. Boot clocks are exact here, and the simulator has their drift.
+ * may have stayed up. A tick is two units of time, in which a boot clock counts from one to three.
+ * There is no tolerance, so every span here stands for one that is too long to be borne out.
  *
  * The claims: the time by which ends are revoked is never after the true time. The time by which
  * they are held is never before it, unless an unmeasured outage ended with the clocks behind.
@@ -9,6 +10,8 @@
  * holds:
  * fails: -DBELIEVE_AN_OUTAGE
  * fails: -DBELIEVE_A_STEP
+ * fails: -DBELIEVE_A_MATCH_AHEAD
+ * fails: -DBELIEVE_A_MATCH_BEHIND
  * fails: -DONE_TIME
  * fails: -DSTEP_LOWERS_MOST
  * fails: -DCONFIRM_UNCHECKED
@@ -35,13 +38,17 @@ inline commit() {
   :: !rebooted ->
 #ifdef BELIEVE_A_STEP
      least = least + seen;
+#elif defined(BELIEVE_A_MATCH_AHEAD)
+     least = least + (seen == elapsed -> seen : elapsed * 2 / 3);
 #else
-     least = least + elapsed;
+     least = least + elapsed * 2 / 3;
 #endif
 #ifdef STEP_LOWERS_MOST
-     most = most + MIN(seen, elapsed)
+     most = most + MIN(seen, elapsed * 2)
+#elif defined(BELIEVE_A_MATCH_BEHIND)
+     most = most + (seen == elapsed -> seen : elapsed * 2)
 #else
-     most = most + elapsed
+     most = most + elapsed * 2
 #endif
   :: else ->
      blind = blind || error < 0;
@@ -69,7 +76,16 @@ active proctype world() {
   :: turns < 9 -> atomic {
        turns++;
        if
-       :: time++; elapsed++; member = (member < 0 -> member : member + 1)
+       :: time = time + 2;
+          if
+          :: elapsed++
+          :: elapsed = elapsed + 2
+          :: elapsed = elapsed + 3
+          fi;
+          if
+          :: member >= 0 -> member = member + 2
+          :: skip
+          fi
        :: error = -2
        :: error = 0
        :: error = 2

@@ -48,6 +48,8 @@ import java.util.function.Supplier;
 
 /** A core on a real store, with a log of one node and a clock that the test moves. */
 final class OneNode implements ReplicatedLog, Clock {
+  private static final long LEAP_NANOS = Duration.ofMinutes(5).toNanos();
+
   final List<Event> events = new ArrayList<>();
   final List<Replica.Entry> entries = new ArrayList<>();
   private final RocksStore store;
@@ -196,9 +198,14 @@ final class OneNode implements ReplicatedLog, Clock {
     nanos += time.toNanos();
   }
 
-  /** Leaps over a long time, and then passes a second. */
+  /** Runs through a long time in leaps that are too short for outages, and then passes a second. */
   void skip(Duration time) {
-    nanos += time.toNanos();
+    long leftNanos = time.toNanos();
+    for (; leftNanos > LEAP_NANOS; leftNanos -= LEAP_NANOS) {
+      nanos += LEAP_NANOS - 1_000_000;
+      pass(1);
+    }
+    nanos += leftNanos;
     pass(1_000);
   }
 

@@ -473,11 +473,37 @@ class WrongClocksTest extends OnOneNode {
   @Test
   void anEndDuringARestartIsRevokedAtOnce() throws IOException {
     grant(1, 0);
+    node.skip(Duration.ofMinutes(55));
+
+    restart(Duration.ofMinutes(8), 0);
+
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.ledger.position()).isOne();
+    assertThat(node.doubtsTheTime()).isFalse();
+  }
+
+  @Test
+  void soIsOneThatHasSurelyComeDuringALongStopWhichLeavesADoubt() throws IOException {
+    grant(1, 0);
 
     restart(2, 0);
 
     assertThat(node.ledger.revokeCount()).isOne();
-    assertThat(node.ledger.position()).isOne();
+    assertThat(node.ledger.holds().count()).isZero();
+    assertThat(node.doubtsTheTime()).isTrue();
+  }
+
+  /** To the node, 21 hours have passed by both clocks, and the truth may be 20. */
+  @Test
+  void aStepThatMatchesTheBootClocksDriftEndsNoGrantEarly() throws IOException {
+    grant(21, 0);
+
+    restart(21, 0);
+
+    assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
+    assertThat(isHeld()).isTrue();
+    confirm();
+    assertThat(node.ledger.revokeCount()).isOne();
   }
 
   /** The outage was real, so the time was right until the step. */
@@ -612,7 +638,7 @@ class WrongClocksTest extends OnOneNode {
         Request.newBuilder().setLift(LiftRequest.newBuilder().addHolds(hold).setRank(2)).build());
   }
 
-  /** A long stop with a step leaves a doubt of a tenth of it, which only an operator ends. */
+  /** A long stop leaves a doubt of a tenth of it, which only an operator ends. */
   private void assertHeldUntilTheClocksAreRightAndRevokedAfter(int hours, boolean wasLongStop) {
     assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
     assertThat(isHeld()).isTrue();
@@ -661,11 +687,15 @@ class WrongClocksTest extends OnOneNode {
 
   /** The same within one boot. */
   private void restart(int hoursDown, int errorHours) throws IOException {
+    restart(Duration.ofHours(hoursDown), errorHours);
+  }
+
+  private void restart(Duration down, int errorHours) throws IOException {
     Path file = directory.resolve("witnesses");
     try (var before = new ClockSampleFile(file, "boot", node.hostClocks, node)) {
       before.save();
     }
-    Duration sinceBoot = Duration.ofNanos(node.bootNanos()).plusHours(hoursDown);
+    Duration sinceBoot = Duration.ofNanos(node.bootNanos()).plus(down);
     HostClockSamples kept = new HostClockSamples();
     try (var after = new ClockSampleFile(file, "boot", kept, node)) {
       after.load();

@@ -93,6 +93,11 @@ class SimulatorTest {
   }
 
   @Test
+  void aStepThatEqualsABootClocksDriftIsNotBelieved() {
+    assertThat(Simulator.run(GapSimulation.FIRST_SEED + 805, 1, new Tally())).isEmpty();
+  }
+
+  @Test
   void aKillIsNotDatedEarlyByAnAgentThatWasPausedInItsPoll() {
     assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_HOLDS + 512, 1, new Tally())).isEmpty();
   }

@@ -98,9 +98,9 @@ final class Timekeeper {
 
   private boolean hasNotSteppedSince(@Nullable Stamp then, long wallMicros) {
     return then != null
-        && LogClock.isNear(
-            wallMicros - then.time().earliestMicros(),
-            TimeUnit.NANOSECONDS.toMicros(setting.clock().bootNanos() - then.bootNanos()));
+        && LogClock.bearsOut(
+            TimeUnit.NANOSECONDS.toMicros(setting.clock().bootNanos() - then.bootNanos()),
+            wallMicros - then.time().earliestMicros());
   }
 
   void heard(LogTime ofMember) {

@@ -107,10 +107,27 @@ public final class LogClock {
     LogTime then = from.time();
     long elapsed = TimeUnit.NANOSECONDS.toMicros(bootNanos - from.bootNanos());
     long seen = wallMicros - then.getWallMicros();
-    boolean agree = isNear(seen, elapsed);
-    long least = agree ? seen : (long) (elapsed / LeaseTerms.FASTEST_RATE);
-    long most = agree ? seen : (long) Math.ceil(elapsed / LeaseTerms.SLOWEST_RATE);
+    boolean agree = bearsOut(elapsed, seen);
+    long least = agree ? seen : shortest(elapsed);
+    long most = agree ? seen : longest(elapsed);
     return at(then, wallMicros, then.getLeastMicros() + least, then.getMostMicros() + most);
+  }
+
+  /**
+   * Whether the wall clocks' progress is right at whatever rate the boot clock ran. No span of over
+   * about nine minutes is, since a step can then equal that clock's drift.
+   */
+  public static boolean bearsOut(long elapsedMicros, long seenMicros) {
+    return isNear(seenMicros, shortest(elapsedMicros))
+        && isNear(seenMicros, longest(elapsedMicros));
+  }
+
+  private static long shortest(long elapsedMicros) {
+    return (long) (elapsedMicros / LeaseTerms.FASTEST_RATE);
+  }
+
+  private static long longest(long elapsedMicros) {
+    return (long) Math.ceil(elapsedMicros / LeaseTerms.SLOWEST_RATE);
   }
 
   private static boolean isSameTrust(LogTime one, LogTime other) {

@@ -346,6 +346,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A later end that the outbox sent was ignored](outbox-drops-later-end.md)
 - [A pipelined grant closed a newer hold](pipelined-grant-closes-newer-hold.md)
 - [A plain server's slow write beat a later one](plain-slow-write-beats-later-one.md)
+- [A grant that the client had reported as refused came alive](refused-grant-comes-alive.md)
 - [The repeat of a grant that a hold had refused was answered wrongly](refused-grant-repeat-is-answered-wrongly.md)
 - [A finished file that was renamed ended newer consents](renamed-file-revokes-again.md)
 - [A repeat with `--extend` removed an end that a patient had set since](repeat-with-extend-removes-patients-end.md)
@@ -415,6 +416,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A failed withdrawal was never taken back](retraction-is-dropped.md)
 - [Bytes that had arrived kept the guard full](sent-bytes-keep-the-guard-full.md)
 - [A short Python job purged only a table's first rows](short-python-job-purges-only-first-rows.md)
+- [The restore of a dump was not noticed if a sweep fell within it](slow-restore-of-a-table-is-not-noticed.md)
 - [A standby gave up when another agent made the lock file first](standby-dies-making-the-lock.md)
 - [A node that stopped just after a start could not restart beside a loss](stop-just-after-start-voids-mark.md)
 - [A stopped node went on making its start-up cache](stopped-node-goes-on-making-its-cache.md)
@@ -526,6 +528,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 
 - **Open:** [A doubt from before the declaration was forgotten](doubt-is-not-held-before-upgrade.md)
 - **Open:** [An upgraded follower cannot go back, and refuses calls](upgraded-follower-cannot-go-back.md), as `upgrade-cannot-be-undone`
+- **Open:** [Wrong clocks end grants early until the fleet is declared upgraded](wrong-clocks-end-grants-before-upgrade.md)
 - [A confirmation that was repeated after an upgrade undid an extension](confirm-after-upgrade-undoes-extension.md)
 - [An old caller cannot close a connector's hold on upgraded nodes](old-caller-cannot-grant-after-connector-hold.md)
 - [Entries of an older leader were applied in a new way](old-entries-replay-differently.md)

@@ -1,23 +1,23 @@
 # The bugs, by cause
 
-This folder has 926 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 929 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
 has checked them, and many bugs would fit two kinds, so the counts are rough.
 
-An entry is *open* if all or part of it is among the [known issues](../../docs/known-issues.md) of release 0.6.0, as 55
+An entry is *open* if all or part of it is among the [known issues](../../docs/known-issues.md) of release 0.6.0, as 56
 are. Another 11 are *limits* that the manual states. The others are closed. Entries are seldom updated, so where one
 calls itself open or fixed, the index is the later word. These known issues have no entry of their own:
 `tests-fail-now-and-then`.
 
 | Kind of mistake | Entries | Open |
 | --- | --- | --- |
-| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 77 | 2 |
+| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 78 | 2 |
 | [Tickets did not follow the data](#tickets-did-not-follow-the-data) | 69 | 3 |
 | [An outside system behaved otherwise than assumed](#an-outside-system-behaved-otherwise-than-assumed) | 55 | 1 |
 | [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 49 | 8 |
-| [Two steps were taken for one](#two-steps-were-taken-for-one) | 48 | 2 |
+| [Two steps were taken for one](#two-steps-were-taken-for-one) | 49 | 2 |
 | [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 48 | 1 |
 | [A job counted as done, or as failed, too soon](#a-job-counted-as-done-or-as-failed-too-soon) | 45 | 1 |
 | [A wait had no limit, or watched the wrong thing](#a-wait-had-no-limit-or-watched-the-wrong-thing) | 45 | 0 |
@@ -38,7 +38,7 @@ calls itself open or fixed, the index is the later word. These known issues have
 | [The test was wrong](#the-test-was-wrong) | 15 | 1 |
 | [Someone was trusted too far](#someone-was-trusted-too-far) | 13 | 0 |
 | [One patient's refusal damaged what others shared](#one-patients-refusal-damaged-what-others-shared) | 13 | 0 |
-| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 12 | 2 |
+| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 13 | 3 |
 
 ## What the code believed
 

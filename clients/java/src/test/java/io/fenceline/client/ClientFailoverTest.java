@@ -390,8 +390,14 @@ class ClientFailoverTest {
     time.pass(1);
     query.answer(7);
     time.pass(5);
-
     assertThat(n2.requests).hasSize(2 * WINDOW);
+
+    n2.last().line(accepted(41));
+    time.pass(5);
+    assertThat(n2.requests).hasSize(2 * WINDOW + 2);
+    assertThat(n2.requests.get(2 * WINDOW).exchange.headers())
+        .containsKey(ApiProtocol.IDEMPOTENCY_KEY);
+    assertThat(n2.last().exchange).isEqualTo(query.exchange);
   }
 
   @Test

@@ -268,7 +268,8 @@ class ErasureIT extends OnOwnNodes {
 
     await(owner.state("lake", 0, first, Leftovers.NONE, "after the backup"));
 
-    assertThat(await(owner.beginSweep("lake")).marks()).contains("after the backup");
+    assertThat(await(owner.beginSweep("lake")).marks())
+        .containsExactlyInAnyOrder("before the backup", "after the backup");
   }
 
   @Test

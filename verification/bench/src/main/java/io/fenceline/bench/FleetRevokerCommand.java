@@ -17,6 +17,7 @@ import io.fenceline.drill.load.OpenLoop;
 import io.fenceline.harness.Threads;
 import io.fenceline.receipt.Receipt;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Option;
 final class FleetRevokerCommand implements Callable<Integer> {
   private static final int BULK_BATCH = 1_000;
   private static final int BULK_CALLERS = 4;
+  private static final int TICKS_PER_WINDOW = 10_000 / FleetPlan.TICK_MILLIS;
   private static final Duration LOADING = Duration.ofMinutes(3);
 
   /** The client has given up by then, so a late receipt counts as late, and not as missing. */
@@ -73,21 +75,31 @@ final class FleetRevokerCommand implements Callable<Integer> {
   /** Why revokes failed, with every number left out so that like causes count together. */
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
 
-  /** One kind of wait: over the whole run, and the worst of those that fell due in each tick. */
-  private record Waits(Histogram nanos, AtomicLongArray worstMillis) {
+  /**
+   * One kind of wait: over the whole run, in each 10 s, and the worst that fell due in each tick.
+   */
+  private record Waits(Histogram nanos, List<Histogram> windows, AtomicLongArray worstMillis) {
     Waits(int ticks) {
-      this(new ConcurrentHistogram(3), new AtomicLongArray(ticks));
+      this(
+          new ConcurrentHistogram(3),
+          Stream.<Histogram>generate(() -> new ConcurrentHistogram(2))
+              .limit(Math.ceilDiv(ticks, TICKS_PER_WINDOW))
+              .toList(),
+          new AtomicLongArray(ticks));
     }
 
     void record(int tick, long dueNanos) {
       long waited = System.nanoTime() - dueNanos;
       worstMillis.accumulateAndGet(tick, waited / 1_000_000, Math::max);
+      windows.get(tick / TICKS_PER_WINDOW).recordValue(waited);
       nanos.recordValue(waited);
     }
 
     void putInto(ObjectNode report, String name) {
       Report.putLatency(report, name + "_ms", nanos, MILLISECONDS);
       addAll(report.putArray("worst_" + name + "_ms"), worstMillis);
+      ArrayNode tails = report.putArray("p99_each_10s_" + name + "_ms");
+      windows.forEach(window -> tails.add(Report.rounded(window.getValueAtPercentile(99) / 1e6)));
     }
   }
 

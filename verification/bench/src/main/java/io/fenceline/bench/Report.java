@@ -20,6 +20,7 @@ final class Report {
         .putObject(name)
         .put("p50", rounded(nanos.getValueAtPercentile(50) / nanosPerUnit))
         .put("p99", rounded(nanos.getValueAtPercentile(99) / nanosPerUnit))
+        .put("p999", rounded(nanos.getValueAtPercentile(99.9) / nanosPerUnit))
         .put("max", rounded(nanos.getMaxValue() / nanosPerUnit));
   }
 

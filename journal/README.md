@@ -242,6 +242,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [testing-for-correctness](testing-for-correctness.md): What independent testers tried on 0.3.0 and on its fixes, and which leads are left.
 - [steady-ci](steady-ci.md): Tests take ports that never repeat, have networks of their own, and run the quick checks first.
 - [one-suite](one-suite.md): One suite covers the main job, and the fleet benchmark meets stalls, departures and ends.
+- [releasing-0.6.0](releasing-0.6.0.md): A review of the last changed tests, the README's commands in three places, and the data of seven earlier builds.
 
 ## Measurements
 

@@ -217,9 +217,11 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [Restarts after a jump of the clocks revoked grants early](restarts-after-clock-jump-revoke-early.md)
 - [An unchanged opt-out became a new denial when its exception ran out](run-out-opt-out-ends-newer-grants.md)
 - [A patient's search missed an app's hold after a step back of the clocks](search-misses-apps-hold-after-step-back.md)
+- [After the clocks stepped ahead, sign-ins were judged by the old time](sign-ins-keep-the-time-before-a-step.md)
 - [A slow clock blocked a partition at a dead letter](slow-clock-blocks-partition.md)
 - [A small step back dropped the doubt of a step ahead](small-step-back-drops-doubt-of-step-ahead.md)
 - [A step back hid a later step ahead from a rebooted leader](step-back-hides-later-step-ahead.md)
+- [A step that equalled a boot clock's drift was believed](step-that-matches-drift-is-believed.md)
 - [Two doubts of the clocks shorten a withdrawal's day](two-doubts-shorten-withdrawals-day.md)
 - [An uneven step of the clocks was added again every 5 s](uneven-clock-step-grows-without-end.md)
 

@@ -25,6 +25,42 @@ checker worked out from that record alone what each list, stream and table must 
 
 Each of the 11,896 other revokes also ended as many grants as the record says. The first and third kills were timed by a delay, so they may have come just before the request.
 
+## The day, in the console
+Headless Chromium then did the day for a second app, at a follower and under the same load: preview, hold, bar, list, erasure and bundle. The leader was killed during
+the list, which went on. Its 35,355 rows were the record's, as were the 35,667 of the hold's list, which the command saved afterwards. `fenceline verify` passed the
+console's three files.
+
+The issue asks for one proof. The day ends with one bundle and the report beside it, which one command saves and one verifies. The list is a further file with its own proof.
+
+## Variations
+These came after the source had been read. Each ran once.
+
+| Tried | Result |
+| --- | --- |
+| A case of 450,000 revokes from a bulk file, under the load, with a witness and a kept checkpoint. The leader was killed after the first part. | `bundle` took 31 s for 9 parts and 9.9 MB. `verify --rows` passed it in 19 s. |
+| Twelve readers with four tokens at one node, near the head and far behind, with three sizes of page, beside three lists | All 176 readings of four ranges agreed, and so did the lists. |
+| A patient, an app, a scope and a case in decomposed Unicode, through a confined token, the stream, holds, lists, the bundle and the report | All were read as the log spells them. |
+| `pg_restore --clean` of the whole database while the purger ran | The store was reset. |
+| A partition with revoked rows was attached. | The rows were purged, and the store was not reset. |
+| All nodes were started on empty disks by mistake, and then on their own again. | A receiver got a gap of unknown cause each time, and then its history began again. |
+| A recovery from a backup that lacked two revokes of a case | The old cursor was refused, and a receiver got the gap and the hold. Both stores' statements were void, and the purger stated its own again. The first case's list and the hold's were the same to the byte. |
+| An older report from the console, beside the bundle of a case that had grown | **It passed.** [That is fixed](bugs/consoles-report-is-not-held-against-its-bundle.md). |
+
+## Where the manual misled
+No step of the day failed by the manual's fault. It now says these things, which it had left out:
+
+- `verify` names a recovery's gap for a case's bundle, and not for its list, which it calls exact. To name it there too, the gaps would have to join the list's signed statement.
+- An attached partition does not count as a restore.
+- A later statement with exceptions takes back no clean one, so a correction needs a reset. This is from reading `Stores`.
+- The error for a lost cursor says where to go on, but `watch` ignores `--after` while its cursor's file exists.
+- `verify --checkpoint` refuses a list in the same call.
+- `purge --owner` is not the store's owner, though the example gave both one name.
+- A misspelt app has an empty preview, with status 0.
+
+## Not tried
+A guarded writer racing the purge, a Spring or Valkey store, end dates, a list over archived history, a restore of the log, paused or cut-off nodes, the renewal of a long-running
+process's token, and a receiver by another author.
+
 ## An earlier run of the same day
 Another model had done this some hours before, and its account was lost. These finds of that round had been fixed by 606caa41:
 

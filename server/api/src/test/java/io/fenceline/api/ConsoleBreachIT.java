@@ -137,7 +137,11 @@ class ConsoleBreachIT {
     browser.shows("#stores tr:last-child", "lake", "its owner stated at");
 
     browser.click("#save-erasure");
-    Path file = downloads.resolve("case-B-3.erasure.json");
+    browser.click("#bundle");
+    Path bundle = downloads.resolve("case-B-3.bundle");
+    soon(() -> assertThat(bundle).isNotEmptyFile());
+    // Only under this name do the verifiers hold the report against its bundle.
+    Path file = Path.of(bundle + ".erasure.json");
     soon(() -> assertThat(file).isNotEmptyFile());
     Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
     assertThat(verifier.verifyErasures(Files.readAllBytes(file)).stores()).hasSize(2);

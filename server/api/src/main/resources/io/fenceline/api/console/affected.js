@@ -3,7 +3,7 @@
 /** @import {AffectedGrant, AffectedPage, ListOf} from "./api.js" */
 /** @import {State} from "./dom.js" */
 import * as api from "./api.js";
-import { byId, count, counted, fieldsOf, keep, messageOf, show, toned } from "./dom.js";
+import { byId, count, counted, fieldsOf, keep, messageOf, show, stem, toned } from "./dom.js";
 
 /** @typedef {{grants: number, perhaps: number, patients: number, severalReceipts: boolean, last?: AffectedGrant}} Sum */
 
@@ -118,7 +118,7 @@ function verdict(status, { grants, perhaps, patients, severalReceipts }, { exact
 /** @param {ListOf} of @param {Blob[]} file @param {AffectedPage} last @returns {string} */
 function save(of, file, { proof }) {
   const [[kind, which]] = Object.entries(of);
-  const name = `affected-${kind}-${which.replace(/[^\p{L}\p{N}]+/gu, "-")}.csv`;
+  const name = `affected-${kind}-${stem(which)}.csv`;
   keep(new Blob(file, { type: "text/csv" }), name);
   if (!proof) return ` Saved ${name}.`;
   keep(new Blob([JSON.stringify(proof)], { type: "application/octet-stream" }), `${name}.proof`);

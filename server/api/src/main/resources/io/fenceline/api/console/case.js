@@ -4,7 +4,7 @@
 /** @import {Row, State} from "./dom.js" */
 import * as api from "./api.js";
 import { receiptLink } from "./dialog.js";
-import { byId, count, counted, fill, keep, messageOf, show, targetCells, toned, utc } from "./dom.js";
+import { bundleName, byId, count, counted, fill, keep, messageOf, show, targetCells, toned, utc } from "./dom.js";
 import { drawErasure, refreshErasure, selectErasure } from "./erasure.js";
 import { endedState, GUARDS_UNKNOWN, UNKNOWN } from "./wording.js";
 
@@ -133,7 +133,7 @@ async function save(mine, redraw) {
   Object.assign(mine, { saving: true, saved: { tone: "faint", text: "Making the bundle." } });
   redraw();
   try {
-    const name = `case-${mine.selection.case.replace(/[^\p{L}\p{N}]+/gu, "-")}.bundle`;
+    const name = bundleName(mine.selection.case);
     keep(await api.bundle(mine.selection), name);
     mine.saved = { tone: "faint", text: `Saved ${name}. "fenceline verify" checks it.` };
   } catch (error) {

@@ -135,6 +135,12 @@ export function keep(file, name) {
   URL.revokeObjectURL(href);
 }
 
+/** A text as part of a file's name. @param {string} text @returns {string} */
+export const stem = (text) => text.replace(/[^\p{L}\p{N}]+/gu, "-");
+
+/** The verifiers find a case's report of erasure by this name. @param {string} reference @returns {string} */
+export const bundleName = (reference) => `case-${stem(reference)}.bundle`;
+
 /** To the second. @param {string} time @returns {string} */
 export const utc = (time) => `${time.slice(0, 19).replace("T", " ")} UTC`;
 

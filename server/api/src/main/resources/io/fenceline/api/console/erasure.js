@@ -3,7 +3,7 @@
 /** @import {ErasureReport, Store} from "./api.js" */
 /** @import {Row, State} from "./dom.js" */
 import * as api from "./api.js";
-import { byId, count, counted, fill, keep, messageOf, named, show, toned, utc } from "./dom.js";
+import { bundleName, byId, count, counted, fill, keep, messageOf, named, show, toned, utc } from "./dom.js";
 import { UNKNOWN } from "./wording.js";
 
 /** @typedef {{name: string, report?: ErasureReport, error?: string, askedAt: number, lapses?: number, busy?: boolean, saved?: State}} Followed */
@@ -77,7 +77,7 @@ function standing({ state: now, due, statement }) {
 /** @param {Followed} mine */
 async function save(mine) {
   try {
-    const name = `case-${mine.name.replace(/[^\p{L}\p{N}]+/gu, "-")}.erasure.json`;
+    const name = `${bundleName(mine.name)}.erasure.json`;
     keep(await api.erasureProof(mine.name), name);
     mine.saved = { tone: "faint", text: `Saved ${name}. "fenceline verify" checks it.` };
   } catch (error) {

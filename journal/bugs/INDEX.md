@@ -902,6 +902,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [`recover confirm` freed a grant that its export denied](confirm-frees-denied-grant.md)
 - [`recover confirm` trusted an export that lacked a page](confirm-ignores-missing-page.md)
 - [No node logged a confirmation](confirmation-is-not-logged.md)
+- [The console's report of erasure was not held against its bundle](consoles-report-is-not-held-against-its-bundle.md)
 - [One patient's hold refused another's cached value](hold-blocks-other-patients-cache-hits.md)
 - [`hold revoke` exited with 0 while a grant was live](hold-revoke-exits-zero-with-grant-live.md)
 - [Revoking an app's hold during a mass of ends stopped valid work](hold-revoke-in-mass-of-ends-stops-work.md)

@@ -1,6 +1,6 @@
 # The bugs, by cause
 
-This folder has 931 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 932 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
@@ -30,7 +30,7 @@ calls itself open or fixed, the index is the later word. These known issues have
 | [A clock was trusted](#a-clock-was-trusted) | 31 | 1 |
 | [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 30 | 5 |
 | [A failure passed for success](#a-failure-passed-for-success) | 29 | 0 |
-| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 28 | 0 |
+| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 29 | 0 |
 | [Text was read wrongly](#text-was-read-wrongly) | 26 | 0 |
 | [The design has a price](#the-design-has-a-price) | 26 | 18 |
 | [Stored bytes were trusted](#stored-bytes-were-trusted) | 21 | 0 |
@@ -288,7 +288,7 @@ every other caller that has the same need.
 - [A revoke under an older hold split the nodes' ledgers](revoke-under-older-hold-splits-ledgers.md)
 - [`recover confirm` freed a grant that its export denied](confirm-frees-denied-grant.md)
 - [`RandomAccessFile.writeBytes` ignored an abort](write-bytes-ignores-abort.md)
-- [All 28](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
+- [All 29](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
 
 ### A fix or a rule reached too far
 

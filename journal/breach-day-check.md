@@ -44,6 +44,7 @@ These came after the source had been read. Each ran once.
 | A partition with revoked rows was attached. | The rows were purged, and the store was not reset. |
 | All nodes were started on empty disks by mistake, and then on their own again. | A receiver got a gap of unknown cause each time, and then its history began again. |
 | A recovery from a backup that lacked two revokes of a case | The old cursor was refused, and a receiver got the gap and the hold. Both stores' statements were void, and the purger stated its own again. The first case's list and the hold's were the same to the byte. |
+| Of 20,000 held grants, two thirds had end dates around the hold's revoke, and the leader was paused for 5 s meanwhile. Then 870 were granted and revoked again. | Each grant was either among the stream's 10,017 ends or on the revoke's list, and none on both. The hold's list and the second revoke's were right. |
 | An older report from the console, beside the bundle of a case that had grown | **It passed.** [That is fixed](bugs/consoles-report-is-not-held-against-its-bundle.md). |
 
 ## Where the manual misled
@@ -58,7 +59,7 @@ No step of the day failed by the manual's fault. It now says these things, which
 - A misspelt app has an empty preview, with status 0.
 
 ## Not tried
-A guarded writer racing the purge, a Spring or Valkey store, end dates, a list over archived history, a restore of the log, paused or cut-off nodes, the renewal of a long-running
+A guarded writer racing the purge, a Spring or Valkey store, a list over archived history, a restore of the log, cut-off nodes, the renewal of a long-running
 process's token, and a receiver by another author.
 
 ## An earlier run of the same day

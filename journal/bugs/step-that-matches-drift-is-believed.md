@@ -25,4 +25,5 @@ committed bounds as it catches up. By reading, it can raise one if it is elected
 - `LogClockTest` tries rates, spans and steps. `WrongClocksTest.aStepThatMatchesTheBootClocksDriftEndsNoGrantEarly` goes through a node.
 
 Two things in the tests changed. `OneNode.skip` stands for time in which the node runs, but leapt over it at once, so it now leaps five minutes at a time. `anEndDuringARestartIsRevokedAtOnce` demanded
-that two hours' stop be believed, which the rule forbids. It makes the same demands of eight minutes, and a second case has the two hours.
+that two hours' stop be believed, which the rule forbids. It makes the same demands of eight minutes, and a second case has the two hours, in which the end now passes through a hold.
+Another model read both changes, and found them as strict but for that hold, which the case now counts.

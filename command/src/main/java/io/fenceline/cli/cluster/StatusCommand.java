@@ -34,7 +34,7 @@ public final class StatusCommand extends ClientCommand {
         () ->
             heading(status)
                 + lostSites(status)
-                + time(status.timeInDoubt())
+                + time(status)
                 + setAside(status.setAside())
                 + holds(status)
                 + recovery(client, status)
@@ -84,10 +84,12 @@ public final class StatusCommand extends ClientCommand {
     return lost.isEmpty() ? "" : "No log node answers at " + String.join(" or ", lost) + ".\n";
   }
 
-  private static String time(Status.@Nullable TimeInDoubt doubt) {
+  private static String time(Status status) {
+    Status.TimeInDoubt doubt = status.timeInDoubt();
     return doubt == null
         ? ""
-        : TimeCommands.describe(doubt) + " Check the clocks, and run 'fenceline time confirm'.\n";
+        : TimeCommands.describe(status, doubt)
+            + " Check the clocks, and run 'fenceline time confirm'.\n";
   }
 
   private static String setAside(@Nullable List<String> hosts) {

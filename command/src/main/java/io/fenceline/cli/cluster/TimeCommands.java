@@ -20,13 +20,19 @@ import picocli.CommandLine.Parameters;
 public final class TimeCommands {
   private TimeCommands() {}
 
-  static String describe(Status.TimeInDoubt doubt) {
-    return "The TIME IS IN DOUBT: the clocks read %s, and the log has measured %s to %s. Ends are only held, %,d so far."
+  static String describe(Status status, Status.TimeInDoubt doubt) {
+    return "The TIME IS IN DOUBT: the clocks read %s, and the log has measured %s to %s. %s"
         .formatted(
             doubt.clocks().truncatedTo(ChronoUnit.SECONDS),
             doubt.least().truncatedTo(ChronoUnit.SECONDS),
             doubt.most().truncatedTo(ChronoUnit.SECONDS),
-            doubt.heldEnds());
+            takesHolds(status)
+                ? "Ends are only held, %,d so far.".formatted(doubt.heldEnds())
+                : "The log takes no holds, so ALL WORK STOPS at the first end that may have come.");
+  }
+
+  private static boolean takesHolds(Status status) {
+    return status.holds() != null && status.holds().stage().equals("on");
   }
 
   @Command(
@@ -52,15 +58,20 @@ public final class TimeCommands {
       Status.TimeInDoubt doubt = status.timeInDoubt();
       long open = doubt == null || status.holds() == null ? 0 : status.holds().open();
       long held = doubt == null ? 0 : doubt.heldEnds();
-      note(doubt == null ? "The time is not in doubt." : describe(doubt));
+      note(doubt == null ? "The time is not in doubt." : describe(status, doubt));
+      boolean uncounted = doubt != null && !takesHolds(status);
+      long most = uncounted ? status.grants() : open;
       note(
-          "Confirming it revokes up to %,d grants: the %,d that are held at their ends, and each withdrawn one whose day is then over."
-              .formatted(open, held));
+          uncounted
+              ? "Confirming it revokes each of the %,d live grants whose end has come by those clocks."
+                  .formatted(most)
+              : "Confirming it revokes up to %,d grants: the %,d that are held at their ends, and each withdrawn one whose day is then over."
+                  .formatted(most, held));
       if (!dryRun) {
         await(client().confirmTime(time));
       }
       print(
-          Map.of("confirmed", !dryRun, "held_ends", held, "revokes_at_most", open),
+          Map.of("confirmed", !dryRun, "held_ends", held, "revokes_at_most", most),
           () -> dryRun ? "Nothing was changed." : "The time is confirmed.");
       return Exit.DONE;
     }

@@ -27,6 +27,7 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -317,8 +318,54 @@ class MixedReleasesTest {
   }
 
   @Test
-  @KnownBug(name = "wrong-clocks-end-grants-before-upgrade", failsWith = "ended by wrong clocks")
   void anEndInDoubtIsNotRevokedBeforeTheFleetIsDeclaredUpgraded() {
+    grantForThirtyDays();
+
+    node.wallErrorMicros = DAYS.toMicros(40);
+    node.pass(1_000);
+
+    assertThat(node.doubtsTheTime()).isTrue();
+    assertThat(node.ledger.revokeCount()).as("ended by wrong clocks").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mended", "confirmed", "declared"})
+  void noHostGetsALeaseUntilThatEndIsSettled(String remedy) {
+    grantForThirtyDays();
+    OneNode.Agent agent = joined();
+    node.wallErrorMicros = DAYS.toMicros(20);
+    assertThat(getsALease(agent)).as("in a doubt with no end").isTrue();
+    node.wallErrorMicros = DAYS.toMicros(40);
+    assertThat(getsALease(agent)).as("after its end may have come").isFalse();
+
+    switch (remedy) {
+      case "mended" -> node.wallErrorMicros = 0;
+      case "confirmed" -> node.confirmTime(node.wallMicros());
+      default -> node.ask(UPGRADED);
+    }
+    node.pass(5_000);
+
+    assertThat(getsALease(agent)).isTrue();
+    assertThat(node.ledger.revokeCount()).isEqualTo(remedy.equals("confirmed") ? 1 : 0);
+    assertThat(node.ledger.holds().count()).isEqualTo(remedy.equals("declared") ? 1 : 0);
+  }
+
+  @Test
+  void norDoesAStepBackLetAGrantOutliveItsEnd() {
+    grantForThirtyDays();
+    node.skip(Duration.ofDays(29));
+    node.wallErrorMicros = -DAYS.toMicros(2);
+    node.skip(Duration.ofHours(25));
+    OneNode.Agent agent = joined();
+
+    assertThat(getsALease(agent)).isFalse();
+
+    node.skip(Duration.ofDays(2));
+    assertThat(node.ledger.revokeCount()).as("once it has come by both times").isOne();
+    assertThat(getsALease(joined())).isTrue();
+  }
+
+  private void grantForThirtyDays() {
     hear("n2", Ledger.FORMAT_VERSION);
     hear("n3", Ledger.FORMAT_VERSION);
     node.elect();
@@ -326,12 +373,23 @@ class MixedReleasesTest {
     Request.Builder grant = OneNode.granting(OneNode.target("p", "a", "s"), 0).toBuilder();
     grant.getGrantBuilder().getItemsBuilder(0).setEndsMicros(DAYS.toMicros(30));
     assertThat(node.ask(grant.build()).getGrants(0).getTicket()).isNotEmpty();
+  }
 
-    node.wallErrorMicros = DAYS.toMicros(40);
+  private OneNode.Agent joined() {
+    OneNode.Agent agent = node.connect("host", 1, 1);
+    agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    return agent;
+  }
+
+  private boolean getsALease(OneNode.Agent agent) {
     node.pass(1_000);
-
-    assertThat(node.doubtsTheTime()).isTrue();
-    assertThat(node.ledger.revokeCount()).as("ended by wrong clocks").isZero();
+    agent.heard.clear();
+    var renew = Renew.newBuilder().setPosition(node.ledger.position());
+    renew.setDigest(node.ledger.recent().digest());
+    agent.say(FromAgent.newBuilder().setRenew(renew));
+    node.pass(1_000);
+    return agent.heard.stream().anyMatch(ToAgent::hasLease);
   }
 
   private void assertThatTheVersionRisesWithin(int millis) {

@@ -489,6 +489,7 @@ class WrongClocksTest extends OnOneNode {
     restart(2, 0);
 
     assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.ledger.position()).as("its hold and its revoke").isEqualTo(2);
     assertThat(node.ledger.holds().count()).isZero();
     assertThat(node.doubtsTheTime()).isTrue();
   }

@@ -54,9 +54,7 @@ final class Timekeeper {
   EndTime endTime() {
     Reading now = read(true);
     EndTime adjusted = now.plain().within(now.time());
-    return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON
-        ? adjusted
-        : adjusted.withEndsAsOf(now.plain());
+    return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON ? adjusted : adjusted.withoutHolds();
   }
 
   private Reading read(boolean leads) {

@@ -40,10 +40,9 @@ public record EndTime(
         time.getWallMicros());
   }
 
-  /** For a log that cannot hold, and would revoke an end that is in doubt. */
-  public EndTime withEndsAsOf(EndTime unadjusted) {
-    return new EndTime(
-        unadjusted.passedMicros, unadjusted.likelyMicros, inDoubt, surelyMicros, wallMicros);
+  /** A log that cannot hold leaves an end that is in doubt, and so withholds every lease for it. */
+  public EndTime withoutHolds() {
+    return new EndTime(surelyMicros, likelyMicros, inDoubt, surelyMicros, wallMicros);
   }
 
   public Settling settling() {

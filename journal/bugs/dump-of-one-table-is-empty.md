@@ -17,3 +17,7 @@ The SQL that needs a table and not a view stays refused for the same reason.
 
 ## Test
 `OpenBugsIT.aDumpOfOneTableHasItsRows` and `aQueryMayGroupByThePrimaryKey` are expected to fail.
+
+## Why no fix is left
+There have now been five trials. The dump of one view asks the server nothing that a whole dump does not, so it cannot be made to fail alone. It has rows only if the table keeps its name. Each such trial gave
+revoked rows to an unchecked reader, or put a qualified statement under every patient's ticket, and moved the empty or failing dump to `t_stored`. Giving the view a new name would break every application's SQL.

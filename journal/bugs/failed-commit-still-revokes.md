@@ -67,3 +67,7 @@ Nothing was timed.
 
 ## Connectors now need holds
 They [refuse a log that takes none](../connectors-need-holds.md). That page says which cases are left.
+
+## Why no fix is left
+One case remains: the patient's record has no room to note the hold. A hold that is not on record is lifted by the next run, so the server can only revoke before the commit, revoke after it, or refuse the write.
+The second leaves a stored withdrawal with live access if the server stops, and the third keeps that patient from withdrawing. The first ends only grants that the patient has just asked to end.

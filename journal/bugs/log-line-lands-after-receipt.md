@@ -49,3 +49,7 @@ fix that keeps valid lines.
 `effectsQueuedLineOutlastsItsGuardOnlyIfItIsLive` demanded an unchecked line after the close, so
 `closingGuardWaitsWhileItsQueuedLinesAreBeingWritten` has replaced it. The former expected failure passes unchanged, in
 `HeldLinesIT`. The new one is an appender that gathers lines, which is a library's buffer like any other.
+
+## Why the rest stays open
+This is from reading. An appender that gathers lines is [a library's buffer](refused-bytes-leave-with-next-patient.md), and has no general fix. A guard with no direct effects has no timer, so nothing bounds a
+write once its check has passed. The only way left is to withhold every line that has tickets there, and every write to a declared destination. That loses valid logs, and undoes what a declaration is for, so it was not built.

@@ -30,3 +30,6 @@ stand behind an ingress, and a cloud's balancer may be unable to add the header.
 ## Test
 
 `ProxyIT.aDefaultNginxDeliversNothingAfterTheReceipt` is an expected failure.
+
+## Since then
+Spring's responses have the same limit. A limit of 0 would close the bug for proxies that show themselves, by refusing every response behind an ordinary ingress. Nothing closes it for a proxy that does not.

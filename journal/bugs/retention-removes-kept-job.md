@@ -71,3 +71,6 @@ tried on one that does not, so the consumer makes one empty topic for each sourc
 `oneWithoutARightOnTheCopiesTakesNoJobUntilItHasIt` replace the two expected failures, and the test that such a group copies
 nothing. A job that no consumer meets in time is still lost, and `aHeldJobThatNoConsumerHasMetOutlastsRetention` is expected to
 fail. The first takeover of each topic costs two or three more requests, which was not timed.
+
+## Why no fix is left
+A job that no consumer has met is known only to the broker, which removes it by age or size and asks nobody. Only retention without end would keep it, and the table above says what that costs.

@@ -32,3 +32,7 @@ These were thought through, and not built.
 ## Test
 `StuckExporterIT.norIfTheWatchdogDiesMeanwhile` failed before. `norIfIoUringIsForbiddenToo` is an
 expected failure.
+
+## Why no fix is left
+Once every holder of the socket has stopped, nothing can reset it. Refusing sockets wherever `io_uring` is forbidden would close one of the two cases, and would stop all sending there for a leak that needs a
+stuck sender and a dead watchdog at once.

@@ -18,4 +18,7 @@ Only the last costs time and nothing else, so it was taken. The log revokes by t
 A doubt with no end in it stops nothing, and a rolling upgrade raises none. The alert pages, and the status says that work stops. Mended clocks, `time confirm` or the declaration lets work go on.
 `time confirm` cannot count the grants that it would revoke on such a log, so it gives the number of live ones as its bound. No test covers those two messages.
 
-`MixedReleasesTest.anEndInDoubtIsNotRevokedBeforeTheFleetIsDeclaredUpgraded` was the expected failure. The two cases after it failed before too. They run one core with a stand-in for an agent, and no real fleet of an earlier release was tried.
+`MixedReleasesTest.anEndInDoubtIsNotRevokedBeforeTheFleetIsDeclaredUpgraded` was the expected failure. The two cases after it failed before too. They run one core with a stand-in for an agent.
+
+One trial ran real processes. Release 0.4.0 made three nodes and a grant, and was stopped across that grant's end. It showed that `fenceline up` waited for a lease, and after 90 s would have killed the nodes
+that the operator needs for the confirmation. It now returns with a note, which no test in the repository covers. In a second run the host had no lease, another revoke got its complete receipt, and the confirmation revoked the grant and brought the lease back.

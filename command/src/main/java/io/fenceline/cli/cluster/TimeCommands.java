@@ -63,7 +63,7 @@ public final class TimeCommands {
       long most = uncounted ? status.grants() : open;
       note(
           uncounted
-              ? "Confirming it revokes each of the %,d live grants whose end has come by those clocks."
+              ? "Confirming it revokes every grant whose end has come by those clocks, out of %,d that are live."
                   .formatted(most)
               : "Confirming it revokes up to %,d grants: the %,d that are held at their ends, and each withdrawn one whose day is then over."
                   .formatted(most, held));

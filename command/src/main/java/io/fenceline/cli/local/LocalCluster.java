@@ -149,11 +149,21 @@ public final class LocalCluster {
     if (status.leader() == null) {
       return "there is no leader";
     }
+    if (mayWithholdLeases(status)) {
+      return "";
+    }
     List<String> waiting = new ArrayList<>(hosts());
     status.hosts().stream()
         .filter(host -> !host.leaseExpired() && host.millisSinceRenewal() < 1_000)
         .forEach(host -> waiting.remove(host.host()));
     return waiting.isEmpty() ? "" : waiting + " got no lease";
+  }
+
+  /** Such a log must stay up without leases, so that an operator can confirm its time. */
+  public static boolean mayWithholdLeases(Status status) {
+    return status.timeInDoubt() != null
+        && status.holds() != null
+        && status.holds().stage().equals("off");
   }
 
   /** Stops the agents and then the log nodes, and returns the names of those that were running. */

@@ -64,6 +64,9 @@ public final class UpCommand extends BaseCommand {
     }
     Status status = cluster.start();
     cluster.linkKeyRing(HOST);
+    if (LocalCluster.mayWithholdLeases(status)) {
+      note("The time is in doubt, so work may be refused until you run 'fenceline time confirm'.");
+    }
     Started started =
         new Started(
             status.cluster(),

@@ -530,7 +530,6 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 
 - **Open:** [A doubt from before the declaration was forgotten](doubt-is-not-held-before-upgrade.md)
 - **Open:** [An upgraded follower cannot go back, and refuses calls](upgraded-follower-cannot-go-back.md), as `upgrade-cannot-be-undone`
-- **Open:** [Wrong clocks end grants early until the fleet is declared upgraded](wrong-clocks-end-grants-before-upgrade.md)
 - [A confirmation that was repeated after an upgrade undid an extension](confirm-after-upgrade-undoes-extension.md)
 - [An old caller cannot close a connector's hold on upgraded nodes](old-caller-cannot-grant-after-connector-hold.md)
 - [Entries of an older leader were applied in a new way](old-entries-replay-differently.md)
@@ -541,6 +540,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - [A revoke file from 0.4.0 acted again after the upgrade](upgrade-repeats-bulk-revoke.md)
 - [The new `protect.sql` took running 0.4.0 components off their tables](upgrade-takes-old-components-off-tables.md)
 - [An upgraded table kept its revoked rows, and nothing said so twice](upgraded-table-is-not-purged.md)
+- [Wrong clocks ended grants early until the fleet was declared upgraded](wrong-clocks-end-grants-before-upgrade.md)
 
 ## There was a way round the check
 

@@ -6,7 +6,7 @@ mistake, and says what each kind taught. [The index](INDEX.md) lists every entry
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
 has checked them, and many bugs would fit two kinds, so the counts are rough.
 
-An entry is *open* if all or part of it is among the [known issues](../../docs/known-issues.md) of release 0.6.0, as 56
+An entry is *open* if all or part of it is among the [known issues](../../docs/known-issues.md) of release 0.6.0, as 55
 are. Another 11 are *limits* that the manual states. The others are closed. Entries are seldom updated, so where one
 calls itself open or fixed, the index is the later word. These known issues have no entry of their own:
 `tests-fail-now-and-then`.
@@ -38,7 +38,7 @@ calls itself open or fixed, the index is the later word. These known issues have
 | [The test was wrong](#the-test-was-wrong) | 15 | 1 |
 | [Someone was trusted too far](#someone-was-trusted-too-far) | 13 | 0 |
 | [One patient's refusal damaged what others shared](#one-patients-refusal-damaged-what-others-shared) | 13 | 0 |
-| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 13 | 3 |
+| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 13 | 2 |
 
 ## What the code believed
 

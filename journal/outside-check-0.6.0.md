@@ -1,9 +1,63 @@
 # The outside check of 0.6.0
 
 A model that wrote none of the code recorded what clients sent and got back while nodes, feeders and hosts failed, and
-judged the record with checkers that share no code with the project. It ran the programs of 606caa41, unchanged, as
-separate processes on eight cores of one machine. It extended the earlier testers' recorder with a caller and a checker
-for the stream, lists and erasure.
+judged the record with checkers that share no code with the project. **It found no bug.** It ran the programs of 606caa41,
+unchanged, as separate processes on eight cores of one crowded machine, so it says nothing of speed or of a large fleet.
+The two fixes of clocks that came after that commit were not in these runs.
 
-## Results
-The check is under way. Three nodes under holds and 14 faults, and lists through a recovery and a restore, showed no violation.
+It extended the earlier testers' recorder with a caller and a checker for the stream, lists and erasure. Calls went by
+HTTPS to any node, through the Java client and through the command.
+
+## The promises that it checked
+
+| Promises | What the record had to show |
+| --- | --- |
+| Revokes and epochs | No accepted revoke is lost, keys work once, every answer fits one order, counts and histories are right, and no end comes early |
+| Withdrawn access stops | No effect follows the bound, a complete receipt, `last_stale`, a hold or a drain, and "revoked" is true |
+| Receipts | None changes, all complete, their times and outcomes are true, and both verifiers take them |
+| The stream | Each page has exactly its receipts' events, also for one app and a confined token, and `complete_through` is true |
+| Lists | Each has just the grants that were ended, whichever nodes gave its pages, and a shortened file is refused |
+| Erasure | A report shows the standing statement, a reset voids it once, and no wrong statement is taken |
+| Upgrade and restore | Receipts and epochs stay, and no valid job is refused while nodes, feeders and agents are upgraded |
+
+## The runs
+All but the last had two feeders, three hosts and six components. Nodes were killed, paused and cut off, alone and by
+site. They came back with old or empty disks, their disks filled or slowed, and a minority's clocks were up to a day off.
+
+| Run | Faults | Requests | Receipts | Effects | Events read | Lists |
+| --- | --- | --- | --- | --- | --- | --- |
+| Five nodes in three sites | 43 | 52,917 | 36,501 | 6,656,079 | 92,574 | 139 |
+| The same, under holds | 38 | 16,682 | 3,913 | 174,093 | 16,194 | 194 |
+| Three nodes, with a change of members | 25 | 37,587 | 28,278 | 3,835,514 | 69,033 | 168 |
+| Three nodes, under holds | 14 | 7,507 | 1,878 | 89,148 | 6,560 | 115 |
+| An upgrade of three from 04dc6709 | none | 98,525 | 47,270 | 6,817,536 | 112,759 | 226 |
+| The same, with 700 revokes a second offered | none | 107,062 | 86,692 | 3,244,965 | 191,157 | 231 |
+| An upgrade of five, with 400 a second | 30 | 174,696 | 138,625 | 5,298,024 | 285,368 | 235 |
+| An upgrade of three, under holds | 22 | 44,522 | 6,721 | 277,413 | 19,046 | 306 |
+| One caller through a recovery and a restore | none | | 87 | | 153 | 330 |
+
+Requests leave out those for the stream, lists and erasure. Under holds, a component records at most one effect a
+millisecond for a ticket. In the other runs the latest effect came 2.0 s after its revoke was accepted. The upgrades
+without faults refused no valid job, and the verifier of 04dc6709 took the receipts of both releases.
+
+## Alarms that were the check's own
+- Both upgrades under faults reported a node that did not recover. An old node had been down while most were upgraded, so
+  those took over, and it then [could not start](../docs/operations.md#while-the-nodes-run-two-releases), as the manual
+  says. The harness now upgrades such a node.
+- The first run of five nodes asked twice for a page of over 50,000 rows, and was rightly refused.
+- Two early runs were stopped with no verdict, since other work had taken their cores. In both, a node took over 90 s to
+  be ready again.
+
+## Planted violations
+The checkers of holds and of what follows a revoke each found 14 of 14 violations that were planted in a record. On one
+record the second first missed a dropped event, which closed a whole patient's hold. It was made stricter, found that, and
+passed the three records with holds again.
+
+## Not covered
+- The stream, lists and reports of erasure from the archive. One try made 13 million revokes and got the same lists after
+  a node's disk was emptied, but took no backup, so nothing left the nodes.
+- Real purgers, `fenceline signals`, the console, the connectors and the integrations.
+- A majority of wrong clocks, wrong clock rates, lost unsynced writes, and the times of a failover.
+- A recovery with hosts or with revokes in its gap, and a list that goes on across a rotation of keys.
+- From reading: a store that is retired and declared again keeps the time of its first declaration, so it can be overdue
+  at once.

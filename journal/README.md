@@ -232,6 +232,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [fixing-0.5.0](fixing-0.5.0.md): What testers found in 0.5.0 and in its fixes, and each full run.
 - [pinned-tests](pinned-tests.md): Each test is pinned to a few cores, which it shares by its measured use.
 - [known-bugs-counted](known-bugs-counted.md): Which known bugs were fixed, moved to the limits, or remain.
+- [every-known-bug](every-known-bug.md): The testers' scripts for earlier bugs, run again before release 0.6.0.
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
 - [three-failures-in-ci](three-failures-in-ci.md): Tests that failed once in CI had found a slow redial and a deadlock in the product.
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.

@@ -49,9 +49,12 @@ without faults refused no valid job, and the verifier of 04dc6709 took the recei
   be ready again.
 
 ## Planted violations
-The checkers of holds and of what follows a revoke each found 14 of 14 violations that were planted in a record. On one
-record the second first missed a dropped event, which closed a whole patient's hold. It was made stricter, found that, and
-passed the three records with holds again.
+The three checkers, of revokes, of holds and of what follows a revoke, each found 14 of 14 violations that were planted in
+a record. On one record the last at first missed a dropped event, which closed a whole patient's hold. It was made stricter,
+found that, and passed the three records with holds again.
+
+A real component that acted after its permit had closed was named for 7 effects after a complete receipt, and 9 after
+`last_stale`. Its latest came 3.9 s after acceptance, so only a planted record has tested the check of the bound itself.
 
 ## Not covered
 - The stream, lists and reports of erasure from the archive. One try made 13 million revokes and got the same lists after

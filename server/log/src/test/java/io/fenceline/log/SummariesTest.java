@@ -105,7 +105,9 @@ class SummariesTest extends OnOneNode {
     report(fleet.getFirst(), clean(position).setAcknowledgedThrough(0));
     assertThat(summary().getAcknowledgedThrough()).isZero();
 
-    node.pass(510);
+    node.pass(540);
+    assertThat(summary().getExceptedList()).as("while a healthy host may yet answer").isEmpty();
+    node.pass(70);
 
     assertThat(summary().getAcknowledgedThrough()).isEqualTo(position);
     assertThat(summary().getExceptedList()).containsExactly(0);

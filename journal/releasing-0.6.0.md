@@ -1,10 +1,10 @@
 # The last checks before 0.6.0
 
-A model that had written none of the commits after 93a368be made these checks. The whole build, with Error Prone and the format check, passed at 606caa41.
+A model that had written none of the commits after 93a368be made these checks. The whole build, with Error Prone and the format check, passed at 606caa41. Those checks passed again at 4ed02096 for `deploy/dist` and the modules that it needs.
 
 ## Changed tests
 
-It read every change to an existing test, model or judge from 93a368be to 6f29a957.
+It read every change to an existing test, model or judge from 93a368be to 4ed02096.
 
 | What changed | Verdict |
 | --- | --- |
@@ -17,11 +17,13 @@ It read every change to an existing test, model or judge from 93a368be to 6f29a9
 | `WrongClocksTest.anEndDuringARestartIsRevokedAtOnce` | Its two hours became eight minutes. A second case keeps the two hours and the revoke, and expects the doubt that the product now has by design. |
 | `OneNode.skip` | It leaps five minutes at a time. A long stop is tested through `restart`. |
 | `time.pml` | Stricter. Boot clocks drift, and two more wrong rules must fail. |
+| `MixedReleasesTest.anEndInDoubtIsNotRevokedBeforeTheFleetIsDeclaredUpgraded` | It is no longer an expected failure, and keeps its assertions. |
+| `ConsoleBreachIT` | Stricter. The report must be named after its bundle. |
 | The others | They follow new names, or only gain assertions. |
 
 ## Product changes
 
-It read 06665793, edc018e7, f21163c4, 297f633d, df6c9a26, 4fec2f8f, 3b4c7b21, be02bc94 and 6f29a957, and found no bug. These costs come from reading, and were not measured.
+It read 06665793, edc018e7, f21163c4, 297f633d, df6c9a26, 4fec2f8f, 3b4c7b21, be02bc94, 6f29a957, 84a2f976, 6f79ccfe and c1244fa2, and found no bug. These costs come from reading, and were not measured.
 
 - While a client's window of revokes is quite full, its other calls wait too, though their own window has room. A test demands that order.
 - The leader refuses grants beyond their reserve while a large batch of revokes waits. Since edc018e7, such a batch waits more often.
@@ -37,7 +39,7 @@ The first six commands, `demo` and the `Importer` ran in three places, each in a
 | A shallow clone of a `file://` URL, in a directory with a space in its name | 33054f0b | 79 s |
 | The archive | 606caa41 | 25 s |
 
-Nothing failed. Maven's libraries had been downloaded before, and `.ci/run` and `bin/test` were left to the CI. The README now says that the example prints two warnings, and that the archive has no tests.
+Nothing failed, nor did it when the first clone was pulled to 4ed02096 and run again. Maven's libraries had been downloaded before, and `.ci/run` and `bin/test` were left to the CI. The README now says that the example prints two warnings, and that the archive has no tests.
 
 ## Data of earlier formats
 

@@ -4,7 +4,7 @@ A model that had written none of the commits after 93a368be made these checks. T
 
 ## Changed tests
 
-It read every change to an existing test, model or judge from 93a368be to 4ed02096.
+It read every change to an existing test, model or judge from 93a368be to 57963a29.
 
 | What changed | Verdict |
 | --- | --- |
@@ -19,6 +19,7 @@ It read every change to an existing test, model or judge from 93a368be to 4ed020
 | `time.pml` | Stricter. Boot clocks drift, and two more wrong rules must fail. |
 | `MixedReleasesTest.anEndInDoubtIsNotRevokedBeforeTheFleetIsDeclaredUpgraded` | It is no longer an expected failure, and keeps its assertions. |
 | `ConsoleBreachIT` | Stricter. The report must be named after its bundle. |
+| `SummariesTest` | 02e55d38 had raised a silent host's wait from 500 to 600 ms, and left this test behind. It now allows 610 ms in place of 510, and gains a lower bound of 540. |
 | The others | They follow new names, or only gain assertions. |
 
 ## Product changes

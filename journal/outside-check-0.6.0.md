@@ -33,6 +33,7 @@ site. They came back with old or empty disks, their disks filled or slowed, and 
 | An upgrade of three from 04dc6709 | none | 98,525 | 47,270 | 6,817,536 | 112,759 | 226 |
 | The same, with 700 revokes a second offered | none | 107,062 | 86,692 | 3,244,965 | 191,157 | 231 |
 | An upgrade of five, with 400 a second | 30 | 174,696 | 138,625 | 5,298,024 | 285,368 | 235 |
+| The same, with the harness mended | 26 | 82,155 | 73,239 | 3,458,131 | 157,026 | 66 |
 | An upgrade of three, under holds | 22 | 44,522 | 6,721 | 277,413 | 19,046 | 306 |
 | One caller through a recovery and a restore | none | | 87 | | 153 | 330 |
 
@@ -41,9 +42,9 @@ millisecond for a ticket. In the other runs the latest effect came 2.0 s after i
 without faults refused no valid job, and the verifier of 04dc6709 took the receipts of both releases.
 
 ## Alarms that were the check's own
-- Both upgrades under faults reported a node that did not recover. An old node had been down while most were upgraded, so
+- The first two upgrades under faults reported a node that did not recover. An old node had been down while most were upgraded, so
   those took over, and it then [could not start](../docs/operations.md#while-the-nodes-run-two-releases), as the manual
-  says. The harness now upgrades such a node.
+  says. The harness now upgrades such a node, though its one run since did not need to.
 - The first run of five nodes asked twice for a page of over 50,000 rows, and was rightly refused.
 - Two early runs were stopped with no verdict, since other work had taken their cores. In both, a node took over 90 s to
   be ready again.
@@ -57,6 +58,8 @@ A real component that acted after its permit had closed was named for 7 effects 
 `last_stale`. Its latest came 3.9 s after acceptance, so only a planted record has tested the check of the bound itself.
 
 ## Not covered
+- In the upgrades under faults, feeders, agents and components took the new release only if a fault restarted them
+  after the last node's upgrade, so few or none did.
 - The stream, lists and reports of erasure from the archive. One try made 13 million revokes and got the same lists after
   a node's disk was emptied, but took no backup, so nothing left the nodes.
 - Real purgers, `fenceline signals`, the console, the connectors and the integrations.

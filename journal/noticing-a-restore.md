@@ -23,7 +23,7 @@ PostgreSQL's mark needs no privilege:
 - The system identifier, the database's number and the timeline. A failover that lost nothing also changes the timeline, and so re-dates old cases. That errs on the safe side.
 - The end of the log. An image of the disk is behind it at first, and may catch up. So the mark also has the server's start, and after another start the place at which
   recovery ended (`pg_last_wal_replay_lsn`) must not be before the mark.
-- The number of protected tables and the highest of their numbers. A restore drops one and makes another. A new table that has rows counts too, since [a sweep can fall between the two](bugs/slow-restore-of-a-table-is-not-noticed.md). Partitions do not count.
+- The number of protected tables and the highest of their numbers. A restore drops one and makes another. A new table that has rows counts too, since [a sweep can fall between the two](bugs/slow-restore-of-a-table-is-not-noticed.md). So does [a partition with rows that was attached since](bugs/attached-partition-is-not-noticed.md).
 
 ## What it cannot see
 Rows that are loaded into tables that exist, and an image that has caught up and whose last start needed no recovery. The manual says so.

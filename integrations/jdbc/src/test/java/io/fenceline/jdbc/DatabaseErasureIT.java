@@ -157,6 +157,36 @@ class DatabaseErasureIT extends Patients {
   }
 
   @Test
+  void soIsAPartitionThatArrivesWithRows() throws Exception {
+    create(
+        """
+        CREATE TABLE early (id int, tickets text[] NOT NULL); INSERT INTO early VALUES (1, $ANN);
+        CREATE TABLE slow (LIKE early); INSERT INTO slow VALUES (2, $ANN);
+        CREATE TABLE t (LIKE early) PARTITION BY LIST (id)
+        """,
+        "t");
+    var erasure = new DatabaseErasure(own, direct(""));
+    String first = erasure.mark();
+    postgres.execute("CREATE TABLE s.ahead PARTITION OF s.t_stored FOR VALUES IN (0)");
+    assertThat(erasure.wasRestoredSince(first)).as("an empty one").isFalse();
+    String second = erasure.mark();
+
+    postgres.execute("ALTER TABLE s.t_stored ATTACH PARTITION s.early FOR VALUES IN (1)");
+
+    assertThat(erasure.wasRestoredSince(second)).isTrue();
+    String during;
+    try (Connection rolling =
+        hold("DROP TABLE s.ahead; ALTER TABLE s.t_stored ATTACH PARTITION s.slow DEFAULT")) {
+      postgres.execute("CREATE TABLE s.later (id int)");
+      during = erasure.mark();
+      assertThat(erasure.wasRestoredSince(during)).isFalse();
+      rolling.commit();
+    }
+    assertThat(erasure.wasRestoredSince(during)).as("one that was on its way").isTrue();
+    assertThat(erasure.wasRestoredSince(erasure.mark())).isFalse();
+  }
+
+  @Test
   void aPromotedCopyAndAnotherDatabaseAreNoticed() throws Exception {
     try (TestPostgres first = new TestPostgres()) {
       first.execute("CREATE ROLE purger LOGIN");

@@ -48,10 +48,10 @@ These came after the source had been read. Each ran once.
 | An older report from the console, beside the bundle of a case that had grown | **It passed.** [That is fixed](bugs/consoles-report-is-not-held-against-its-bundle.md). |
 
 ## Where the manual misled
-No step of the day failed by the manual's fault. It now says these things, which it had left out:
+No step of the day failed by the manual's fault. It had left out these things. The first two were bugs, and it now says the others:
 
-- `verify` names a recovery's gap for a case's bundle, and not for its list, which it calls exact. To name it there too, the gaps would have to join the list's signed statement.
-- An attached partition does not count as a restore.
+- `verify` named a recovery's gap for a case's bundle, and not for its list, which it called exact. [That is fixed](bugs/cases-list-is-called-exact-after-a-gap.md).
+- An attached partition did not count as a restore. [That is fixed too](bugs/attached-partition-is-not-noticed.md).
 - A later statement with exceptions takes back no clean one, so a correction needs a reset. This is from reading `Stores`.
 - The error for a lost cursor says where to go on, but `watch` ignores `--after` while its cursor's file exists.
 - `verify --checkpoint` refuses a list in the same call.

@@ -500,7 +500,9 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 - **Open:** [A hold from a gap can fall on the former owner of a number](gaps-hold-meets-former-owner.md)
 - **Open:** [A ticket from a recovery's gap could count as revoked](lost-ticket-can-count-as-revoked.md)
 - **Open:** [A recovery missed some holds](recovery-misses-some-holds.md)
+- [A store stayed erased after a partition with revoked rows was attached](attached-partition-is-not-noticed.md)
 - [A bundle from just after a restore did not name it](bundle-hides-fresh-restore.md)
+- [A case's list was called exact after a restore or a recovery](cases-list-is-called-exact-after-a-gap.md)
 - [A Consent that was deleted in a recovery's gap kept a withdrawn grant live](deleted-consent-outlives-withdrawal.md)
 - [A receipt from the first gap was not applied after a second recovery](first-gaps-receipt-is-not-applied.md)
 - [A recovery lost a hold on a grant that was revoked in its gap](gap-hold-lost-on-revoked-grant.md)

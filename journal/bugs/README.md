@@ -1,6 +1,6 @@
 # The bugs, by cause
 
-This folder has 932 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 934 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
@@ -27,8 +27,8 @@ calls itself open or fixed, the index is the later word. These known issues have
 | [A fix or a rule reached too far](#a-fix-or-a-rule-reached-too-far) | 38 | 1 |
 | [A name was taken for the thing](#a-name-was-taken-for-the-thing) | 34 | 0 |
 | [Bytes outlived their permit](#bytes-outlived-their-permit) | 33 | 6 |
+| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 32 | 5 |
 | [A clock was trusted](#a-clock-was-trusted) | 31 | 1 |
-| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 30 | 5 |
 | [A failure passed for success](#a-failure-passed-for-success) | 29 | 0 |
 | [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 29 | 0 |
 | [Text was read wrongly](#text-was-read-wrongly) | 26 | 0 |
@@ -178,7 +178,7 @@ needs a test after a restore, after a recovery and after both. Make the gap a fa
 - [Consents gave a breached app its grants back after a restore](restore-brings-grants-back.md)
 - [A recovery after a restore revoked valid grants](recovery-after-restore-revokes-valid-grants.md)
 - [A corrected export held nothing for a break in the first of two gaps](second-confirm-misses-first-gap.md)
-- [All 30](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
+- [All 32](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
 
 ### An earlier release was forgotten
 

@@ -8,11 +8,14 @@ const CELL = '("(?:[^"]|"")*"|[^",]*)';
 const ROW = new RegExp(`^${Array(5).fill(CELL).join(',')}$`);
 const NUMBER = '(0|[1-9]\\d{0,17})';
 const STATEMENT = new RegExp(`^(?:(revoke|hold) ${NUMBER}|case ${NUMBER} (\\S+))\nreceipts ${NUMBER} counted ${NUMBER} uncounted ${NUMBER}\n` +
-  `rows ${NUMBER} perhaps ${NUMBER} (\\S+)\n([^\n]+)\n$`);
+  `rows ${NUMBER} perhaps ${NUMBER} (\\S+)\n((?:gap \\d{1,18} \\d{1,18}\n)*)([^\n]+)\n$`);
 const LONGEST_ROW = 1 << 16;
 
 /** @param {string} list */
 export const proofOf = (list) => `${list}.proof`;
+
+/** @param {string} micros since 1970 */
+const timeOf = (micros) => new Date(Number(BigInt(micros) / 1000n)).toISOString().replace('Z', `${micros.padStart(3, '0').slice(-3)}Z`);
 
 /** A list may be larger than memory. No name has a line break. @param {string} file */
 function* lines(file) {
@@ -72,7 +75,7 @@ export function verifyList(file, trust) {
   only(proof, 'checkpoint note');
   only(proof.checkpoint, 'checkpoint endorsement');
   const log = openLog(proof.checkpoint, trust);
-  const [, kind, id, through, name, receipts, counted, uncounted, certain, perhaps, digest, next] =
+  const [, kind, id, through, name, receipts, counted, uncounted, certain, perhaps, digest, gaps, next] =
     STATEMENT.exec(openBeside(proof.checkpoint, proof.note, 'fenceline affected v1', 'the list', trust)) ?? [];
   check(next, 'bad statement of a list');
   check(next === 'end', 'the proof is of only a part of a list');
@@ -81,7 +84,9 @@ export function verifyList(file, trust) {
   check(stated === given, `the signed list has ${stated} rows, and this one ${given}`);
   check(rows.digest === digest && rows.certain === Number(certain), 'a row was changed, or the rows are in another order');
   const subject = kind ? `${kind} ${id}` : `the ${receipts} revokes of case ${plain(Buffer.from(name, 'base64').toString())} up to receipt ${through}`;
-  const exact = uncounted === '0' && certain === counted ? 'which is their signed count' : 'and the list is NOT EXACT';
+  const lost = [...gaps.matchAll(/gap (\d+) (\d+)/g)].map(([, from, until]) =>
+    `; a RECOVERY or a restore has lost any revoke ${Number(from) ? `from ${timeOf(from)} to ${timeOf(until)}` : 'of an unknown time'}`);
+  const exact = uncounted === '0' && certain === counted && !gaps ? 'which is their signed count' : 'and the list is NOT EXACT';
   return `${subject} ${kind === 'hold' ? 'stopped' : 'ended'} these ${certain} grants, ${exact}` +
-    (rows.perhaps ? `; ${perhaps} more rows say perhaps` : '') + `; signed by ${log.signers}`;
+    (rows.perhaps ? `; ${perhaps} more rows say perhaps` : '') + lost.join('') + `; signed by ${log.signers}`;
 }

@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * to some place, and found just these rows. It vouches for one page itself, and takes the earlier
  * ones from a majority's statement. docs/receipt-format.md gives its text.
  *
+ * @param gaps for a case, the times whose revokes a restore or a recovery has lost. A time that is
+ *     not known is the epoch.
  * @param next where the list goes on, or null if it is whole. Only a whole one is a proof.
  */
 public record ListStatement(
@@ -21,6 +27,7 @@ public record ListStatement(
     Subject of,
     Counted counted,
     ListDigest.Rows rows,
+    List<Manifest.Gap> gaps,
     @Nullable Place next) {
   private static final String TITLE = "fenceline affected v1\n";
   private static final Pattern BODY =
@@ -30,9 +37,13 @@ public record ListStatement(
               ((?:[^\\n]+\\n){3})(revoke|hold|case) #(?: (\\S+))?
               receipts # counted # uncounted #
               rows # perhaps # (\\S+)
-              (?:end|next # (\\S*))
+              ((?:gap [0-9]{1,18} [0-9]{1,18}\\n)*+)(?:end|next # (\\S*))
               """
                   .replace("#", "(0|[1-9][0-9]{0,17})"));
+
+  public ListStatement {
+    gaps = List.copyOf(gaps);
+  }
 
   public enum Kind {
     @JsonProperty("revoke")
@@ -111,9 +122,9 @@ public record ListStatement(
     }
   }
 
-  /** Whether the rows that are certain are all that the receipts ended or stopped. */
+  /** Whether the rows that are certain are all that its subject ended or stopped. */
   public boolean isExact() {
-    return counted.uncounted() == 0 && rows.grants() == counted.grants();
+    return gaps.isEmpty() && counted.uncounted() == 0 && rows.grants() == counted.grants();
   }
 
   /** Throws {@link IllegalArgumentException} unless it is what {@link #text} writes. */
@@ -128,7 +139,21 @@ public record ListStatement(
             body.group(4) == null ? null : decoded(body.group(4))),
         new Counted(number(body, 5), number(body, 6), number(body, 7)),
         new ListDigest.Rows(number(body, 8), number(body, 9), body.group(10)),
-        body.group(11) == null ? null : new Place(number(body, 11), decoded(body.group(12))));
+        body.group(11).lines().map(ListStatement::gap).toList(),
+        body.group(12) == null ? null : new Place(number(body, 12), decoded(body.group(13))));
+  }
+
+  private static Manifest.Gap gap(String line) {
+    String[] words = line.split(" ", -1);
+    return new Manifest.Gap(
+        Moment.instant(Long.parseLong(words[1])), Moment.instant(Long.parseLong(words[2])));
+  }
+
+  private static String line(Manifest.Gap gap) {
+    return "\ngap "
+        + ChronoUnit.MICROS.between(Instant.EPOCH, gap.from())
+        + " "
+        + ChronoUnit.MICROS.between(Instant.EPOCH, gap.until());
   }
 
   public String text() {
@@ -139,6 +164,7 @@ public record ListStatement(
         + ("\nreceipts " + counted.receipts() + " counted " + counted.grants())
         + (" uncounted " + counted.uncounted())
         + ("\nrows " + rows.grants() + " perhaps " + rows.perhaps() + " " + rows.digest())
+        + gaps.stream().map(ListStatement::line).collect(Collectors.joining())
         + (next == null
             ? "\nend\n"
             : "\nnext " + next.receipt() + " " + encoded(next.patient()) + "\n");

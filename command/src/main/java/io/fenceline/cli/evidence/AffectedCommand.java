@@ -84,9 +84,6 @@ public final class AffectedCommand extends ClientCommand {
       throw new IllegalArgumentException("--witness is for the saved list of a receipt or a case");
     }
     Listed listed = file == null ? count(list) : save(list, file);
-    if (which.caseReference != null) {
-      restores(client()).forEach(gap -> note(gap.describe()));
-    }
     print(
         listed,
         () ->

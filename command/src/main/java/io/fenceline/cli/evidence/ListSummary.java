@@ -3,8 +3,12 @@ package io.fenceline.cli.evidence;
 import io.fenceline.receipt.AffectedGrant;
 import io.fenceline.receipt.ListDigest;
 import io.fenceline.receipt.ListStatement;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
+import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +23,8 @@ record ListSummary(
     long perhaps,
     @Nullable Long patients,
     ListStatement.@Nullable Counted counted,
-    @Nullable Boolean exact) {
+    @Nullable Boolean exact,
+    List<Manifest.Gap> gaps) {
 
   /** Takes a list's rows in their order. */
   static final class Counter implements Consumer<AffectedGrant> {
@@ -49,7 +54,8 @@ record ListSummary(
           rows().perhaps(),
           severalReceipts ? null : Long.valueOf(patients),
           signed == null ? null : signed.counted(),
-          signed == null ? null : Boolean.valueOf(signed.isExact()));
+          signed == null ? null : Boolean.valueOf(signed.isExact()),
+          signed == null ? List.of() : signed.gaps());
     }
   }
 
@@ -77,13 +83,26 @@ record ListSummary(
       return "The list is exact, and agrees with the signed count."
           + (perhaps == 0 ? "" : " So no row that says 'perhaps' belongs in it.");
     }
+    String lost = gaps.stream().map(ListSummary::lost).collect(Collectors.joining());
+    if (signed.uncounted() == 0 && grants == signed.grants()) {
+      return "The list agrees with the signed count, but is NOT EXACT." + lost;
+    }
     String why =
         signed.uncounted() > 0
             ? "release 0.1.0 did not count what %s ended"
                 .formatted(many(signed.uncounted(), "revoke"))
             : "the signed count is %,d".formatted(signed.grants());
     return "The list is NOT EXACT: %s. The log no longer knows whether %s more had access then, whose rows say 'perhaps'."
-        .formatted(why, many(perhaps, "grant"));
+            .formatted(why, many(perhaps, "grant"))
+        + lost;
+  }
+
+  private static String lost(Manifest.Gap gap) {
+    return " A recovery or a restore has left a gap %s. Any revoke of that time is missing."
+        .formatted(
+            gap.from().equals(Instant.EPOCH)
+                ? "at an unknown time"
+                : "from " + gap.from() + " to " + gap.until());
   }
 
   private static String many(long count, String noun) {

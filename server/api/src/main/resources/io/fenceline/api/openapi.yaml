@@ -1018,7 +1018,7 @@ paths:
                     description: The app's live grants now, or the receipts' signed count. A case has it only on its last page.
                   exact:
                     type: boolean
-                    description: On the last page of a signed list, whether the grants without `perhaps` are all that were ended or stopped.
+                    description: On the last page of a signed list, whether the grants without `perhaps` are all that were ended or stopped. For a case it is false after any restore or recovery, which may have lost revokes of it.
                   proof:
                     type: object
                     description: On that page too. It is a majority's statement of the whole list, with its digest.

@@ -17,6 +17,7 @@ import io.fenceline.receipt.ListStatement.Counted;
 import io.fenceline.receipt.ListStatement.Kind;
 import io.fenceline.receipt.ListStatement.Place;
 import io.fenceline.receipt.ListStatement.Subject;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.VerificationException;
@@ -24,6 +25,7 @@ import io.fenceline.receipt.Verifier;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -216,6 +218,10 @@ class AffectedIT extends OnOwnNodes {
     assertThat(signers(with(whole, asHold, whole.counted(), truth.grants(), null), null)).isZero();
     assertThat(signers(with(whole, of, Counted.NONE.plus(2), truth.grants(), null), null)).isZero();
     assertThat(signers(whole, truth.last().proof())).isZero();
+    var gaps = List.of(new Manifest.Gap(Instant.EPOCH, Instant.EPOCH));
+    var withGap =
+        new ListStatement(whole.checkpoint(), of, whole.counted(), whole.rows(), gaps, null);
+    assertThat(signers(withGap, null)).isZero();
     assertThatThrownBy(() -> verified(new Whole(lastTwo, truth.last())))
         .hasMessageContaining("has 3 rows, and this one 2");
     assertThatThrownBy(() -> verified(new Whole(truth.grants().reversed(), truth.last())))
@@ -268,7 +274,7 @@ class AffectedIT extends OnOwnNodes {
       Counted counted,
       List<AffectedGrant> grants,
       @Nullable Place next) {
-    return new ListStatement(base.checkpoint(), of, counted, digest(grants), next);
+    return new ListStatement(base.checkpoint(), of, counted, digest(grants), base.gaps(), next);
   }
 
   private Affected secondPageOfAnApp() {

@@ -107,11 +107,12 @@ function line({ receipt, patient, app, scope, perhaps }, status) {
 }
 
 /** @param {string} status @param {Sum} sum @param {AffectedPage} last @returns {string} */
-function verdict(status, { grants, perhaps, patients, severalReceipts }, { exact }) {
+function verdict(status, { grants, perhaps, patients, severalReceipts }, { exact, total }) {
   const found = counted(grants, "grant") + (severalReceipts ? "" : ` of ${counted(patients, "patient")}`);
   if (status === "live") return `The app has ${found}. This is not signed, and grants may have come and gone meanwhile.`;
   const did = status === "held" ? `The hold stopped ${found}, and ended none.` : `It ended ${found}.`;
   if (exact) return `${did} The list is exact, and agrees with the signed count.`;
+  if (grants === total) return `${did} The list agrees with the signed count, but is NOT EXACT.`;
   return `${did} The list is NOT EXACT: the log no longer knows whether ${counted(perhaps, "grant")} more had access then.`;
 }
 

@@ -19,6 +19,8 @@ import io.fenceline.receipt.ListStatement.Counted;
 import io.fenceline.receipt.ListStatement.Kind;
 import io.fenceline.receipt.ListStatement.Place;
 import io.fenceline.receipt.ListStatement.Subject;
+import io.fenceline.receipt.Manifest;
+import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Signer;
 import io.fenceline.receipt.VerificationException;
@@ -220,7 +222,13 @@ public final class AffectedLists {
     Made page = early != null ? early : make(ledger, start);
     requireNoLift(ledger, before.of());
     ListStatement statement =
-        new ListStatement(checkpoint(), before.of(), page.counted(), page.rows(), page.next());
+        new ListStatement(
+            checkpoint(),
+            before.of(),
+            page.counted(),
+            page.rows(),
+            gaps(ledger, before.of()),
+            page.next());
     return new Draft(
         page.grants(),
         statement,
@@ -274,7 +282,20 @@ public final class AffectedLists {
     requireNoLift(ledger, of);
     return Objects.equals(next, claimed.next())
         && maker.counted().equals(claimed.counted())
-        && digest.rows().equals(claimed.rows());
+        && digest.rows().equals(claimed.rows())
+        && gaps(ledger, of).equals(claimed.gaps());
+  }
+
+  /** Any gap may have had revokes of a case. A receipt's own list does not depend on them. */
+  private static List<Manifest.Gap> gaps(LedgerAccess ledger, Subject of) {
+    if (of.kind() != Kind.CASE) {
+      return List.of();
+    }
+    return Samples.await(ledger.ask(GrantSampler::gaps)).stream()
+        .map(gap ->
+            new Manifest.Gap(
+                Moment.instant(gap.getFromMicros()), Moment.instant(gap.getUntilMicros())))
+        .toList();
   }
 
   /** A node that could turn a list back could have its rows counted twice. */
@@ -295,7 +316,8 @@ public final class AffectedLists {
   }
 
   private ListStatement start(Subject of) {
-    return new ListStatement(checkpoint(), of, Counted.NONE, ListDigest.Rows.NONE, of.start());
+    return new ListStatement(
+        checkpoint(), of, Counted.NONE, ListDigest.Rows.NONE, List.of(), of.start());
   }
 
   private Checkpoint checkpoint() {

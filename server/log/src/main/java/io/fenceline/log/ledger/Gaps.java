@@ -29,6 +29,12 @@ record Gaps(HeadRow.Builder head) {
     return gaps;
   }
 
+  /** Those that a case's list must name, with a bundle's times if that has them. */
+  List<Gap> forList() {
+    List<Gap> named = forManifest();
+    return named.isEmpty() ? all() : named;
+  }
+
   void noteRequest(Moment ordered) {
     if (RowsVersion.entries(head) >= FIRST_ENTRY_VERSION) {
       recordEarlierRestores(ordered);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.fenceline.protocol.pb.ClosedHold;
 import io.fenceline.protocol.pb.EpochRecord;
+import io.fenceline.protocol.pb.Gap;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
@@ -65,11 +66,18 @@ public final class GrantSampler {
   private final Rows rows;
   private final Epochs epochs;
   private final OpenHolds holds;
+  private final Gaps gaps;
 
-  GrantSampler(Rows rows, Epochs epochs, OpenHolds holds) {
+  GrantSampler(Rows rows, Epochs epochs, OpenHolds holds, Gaps gaps) {
     this.rows = rows;
     this.epochs = epochs;
     this.holds = holds;
+    this.gaps = gaps;
+  }
+
+  /** The times whose revokes a restore or a recovery has lost. */
+  public List<Gap> gaps() {
+    return gaps.forList();
   }
 
   /** The first key after this patient's. All patients come after the empty name. */

@@ -427,7 +427,7 @@ public final class Ledger {
 
   /** Any thread may call. */
   public GrantSampler sampler() {
-    return new GrantSampler(rows, epochs, holds);
+    return new GrantSampler(rows, epochs, holds, gaps);
   }
 
   public Tidying tidying() {

@@ -59,7 +59,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: Grants are only held at their ends, and their data is not purged. Check the clocks, and run 'fenceline time confirm'.
+          summary: Grants are only held at their ends, and their data is not purged. A log that takes no holds stops all work instead. Check the clocks, and run 'fenceline time confirm'.
       - alert: FencelineNodeCannotConfirm
         expr: fenceline_node_in_touch == 0 or up{job="fenceline"} == 0
         for: 1m

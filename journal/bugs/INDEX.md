@@ -714,6 +714,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 
 ## A failure passed for success
 
+- [A node said that it had dropped an era which it still had](put-off-drop-is-logged-as-done.md)
 - [A buffered socket sink's close hid a reset](buffered-sink-close-hides-reset.md)
 - [An error that a function caught told of a held row](caught-error-tells-of-held-row.md)
 - [Jobs succeeded on a closed channel](closed-channel-confirms-lost-writes.md)

@@ -30,6 +30,8 @@ class ListAfterRestoreIT {
           .contains("NOT EXACT", "lost any revoke from " + from + " to " + until);
       assertThat(shell.ok("affected --receipt 1 --out one.csv").out()).contains("is exact");
       assertThat(second(shell, "one.csv").expect(0).out()).contains("their signed count");
+      Shell.Result wholly = shell.fenceline("affected --case D --out d.csv");
+      assertThat(wholly.err()).contains("no revoke is of this case", "may have lost its revokes");
 
       Path proof = shell.file("case.csv.proof");
       Files.writeString(proof, Files.readString(proof).replaceAll("gap \\d+ \\d+\\\\n", ""));
@@ -48,6 +50,7 @@ class ListAfterRestoreIT {
     String backup = shell.ok("backup n1 --json").json().get("directory").asText();
     shell.run(List.of("cp", "-r", backup, "backup")).expect(0);
     shell.ok("revoke --patient bob --case C");
+    shell.ok("revoke --patient cy --case D");
     Instant lost = Instant.now();
     shell.ok("down");
     for (String node : List.of("n1", "n2", "n3")) {

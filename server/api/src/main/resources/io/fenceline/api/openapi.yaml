@@ -2380,7 +2380,7 @@ components:
         set_aside: { type: array, items: { type: string }, description: The hosts that an operator has set aside. Absent if there are none. }
         time_in_doubt:
           type: object
-          description: Absent unless the log doubts the time. It then holds an end by the latest of these, and revokes it by the earliest.
+          description: Absent unless the log doubts the time. It then holds an end by the latest of these, and revokes it by the earliest. A log that takes no holds gives no lease at such an end.
           required: [clocks, least, most, held_ends]
           properties:
             clocks: { type: string, format: date-time, description: "What most log nodes' wall clocks read, at most 10 s ago." }

@@ -141,7 +141,8 @@ final class ArchiveRounds {
   private void drop(HistoryStore store, Era era, Remnant remnant) throws RocksDBException {
     if (!thread.isShutdown()) {
       writer.drop(store, era.number(), remnant).join();
-      if (!era.archived()) {
+      // A drop gives way to a save, and the next round tries again.
+      if (!era.archived() && store.head().era(era.number()).archived()) {
         store.reclaim(era.number());
         LOG.info("{} is now in the archive alone", era.segmentName());
       }

@@ -106,7 +106,11 @@ public record AffectedEndpoint(
   private Future<Reply> signed(ApiCall call, AffectedLists.Draft draft, @Nullable Long total) {
     ListStatement statement = draft.statement();
     if (statement.next() == null && statement.counted().receipts() == 0) {
-      throw NOT_FOUND.because("no revoke is of this case; a case must be spelled exactly");
+      throw NOT_FOUND.because(
+          "no revoke is of this case; a case must be spelled exactly"
+              + (statement.gaps().isEmpty()
+                  ? ""
+                  : ", and a restore or a recovery may have lost its revokes"));
     }
     draft.workAhead(ahead);
     return cosigning

@@ -44,7 +44,7 @@ class ListAfterRestoreIT {
 
   private static Instant loseARevoke(Shell shell) throws Exception {
     shell.ok("up --port 0");
-    Files.writeString(shell.file("grants.csv"), "patient,app,scope\nann,a,s\nbob,a,s\n");
+    Files.writeString(shell.file("grants.csv"), "patient,app,scope\nann,a,s\nbob,a,s\ncy,a,s\n");
     shell.ok("grant --file grants.csv");
     shell.ok("revoke --patient ann --case C");
     String backup = shell.ok("backup n1 --json").json().get("directory").asText();

@@ -2,9 +2,10 @@
 
 The models who found the bugs of earlier releases left a script for most of them. Each starts a cluster of its own, and
 exits with 1 while its bug is there. They are not in this repository. Before release 0.6.0, a model had an hour to run
-all 350 against 606caa41. **344 held, 16 of them in a copy with another set-up. 2 showed a bug, and 4 did not reach
-their checks.** One of the two is a known issue. The other showed once and not again, and is not explained. The
-console's faults have no scripts, and were not tried.
+all 350 against 606caa41. 344 held, 16 of them in a copy with another set-up. 2 showed a bug, and 4 did not reach their
+checks. Another model [ran five of those six again](#run-again-with-cores-of-their-own) on the release's last commits.
+The four held, and one of the two bugs was a race in its script. **So 349 have held, 17 of them in a copy, and one shows
+a known issue.** The console's faults have no scripts, and were not tried.
 
 ## How they ran
 
@@ -51,18 +52,52 @@ inside the scripts, and none was run on the build of its bug to see that it can 
 | script | cause |
 | --- | --- |
 | `fleet/stopping-both-agents-holds-receipts` | Receipts took up to 4.1 s. That is the [known issue](../docs/known-issues.md) `agent-stop-holds-receipts`, and it showed on 04dc6709 too. |
-| `upkeep/survivor-restore-hides-missing-archive` | **This is open.** A starved run did not reach the check. In the next, `restore` of a survivor exited with 0 and named no missing file. In a third, with more output, it exited with 4 as it should, and so did 04dc6709 in one run. The script stops the nodes just after they drop the era, so that survivor may still have had the era, which would make 0 right. That is only a guess. To settle it, repeat the script, and read the receipt after a restore that exits with 0. |
+| `upkeep/survivor-restore-hides-missing-archive` | A starved run did not reach the check. In the next, `restore` of a survivor exited with 0 and named no missing file. In a third it exited with 4, and so did 04dc6709 in one run. [Both answers are right](#the-survivors-restore). |
 
 ## Did not reach the check
 
-These show nothing either way. Starved cores are the likely cause, but only a run on a quiet machine can prove that.
+These runs show nothing either way. Each script held [later](#run-again-with-cores-of-their-own).
 
 | script | what happened |
 | --- | --- |
 | `ledger/timed-out-hold-is-placed-twice` | In both of two runs, a command with `--timeout 2` did not both take effect and time out, as the set-up needs. |
 | `operator/withdrawn-node-gets-log` | The nodes were not ready in 90 s in either of two runs. They logged stalls of seconds in the first. |
-| `stress/agent-outgrows-its-memory` | The soak needs ten cores, and got two. It carried 35 and 559 of its 25,000 revokes a second in its first two minutes, so it was stopped. It has still not been run at its rate since the fix. |
+| `stress/agent-outgrows-its-memory` | The soak needs ten cores, and got two. It carried 35 and 559 of its 25,000 revokes a second in its first two minutes, so it was stopped. |
 | `stress/long-scopes-ending-together-kill-every-node` | The ends came before the grants were loaded. |
+
+## Run again with cores of their own
+
+Each ran once, unchanged, while a build or tests ran on the machine's other cores.
+
+| script | commit | cores | result |
+| --- | --- | --- | --- |
+| `stress/agent-outgrows-its-memory` | ee48a486 | 10 | It held. The two agents grew from 91 and 90 MiB to 105 and 103 MiB by the seventh minute, and stayed there to the fifteenth. |
+| `stress/long-scopes-ending-together-kill-every-node` | ee48a486 | 7 | It held. No node exited, all 333 revokes were accepted, the longest time without one was 1 s, and the bystander was never refused. |
+| `operator/withdrawn-node-gets-log` | 9b1e56c9 | 8 | It held. |
+| `ledger/timed-out-hold-is-placed-twice` | 9b1e56c9 | 5 | It held. Both commands timed out, and named the receipt that they had been given. |
+| `growth/fleet-outgrows-open-files` | 9b1e56c9 | 8 | It held, and again 751 of the 900 hosts had no lease. So starved cores were not the cause. The script allows a node 1,024 open files, and [hosts may take under a third](../docs/deployment.md). |
+
+The soak checks only memory, and its cluster did not always keep up. In the first six minutes, mostly beside a build, it
+carried 21,800 to 25,300 revokes a second. The client refused 432,000 more as the log was behind, the slowest revoke took
+4.4 s, and the slowest grant 29 s. The last nine minutes carried the offered 25,000 with no failure. Their p99 was 91 to
+140 ms for six minutes, and up to 1.2 s in the last three, when a grant took 17 s. The work on the other cores is the
+likely cause, but no run on an idle machine has shown that.
+
+### The survivor's restore
+
+The script takes any exit with 0 for the bug. But a survivor that stopped just after it dropped an era can still restore
+that era. Copies of the script ran on 9b1e56c9. If `restore` named no missing file, they started the nodes, asked each for
+the era's receipt, and exported and verified it. Every run had removed the archived file from the backup storage.
+
+| the survivor was killed | runs | `restore` | the receipt |
+| --- | --- | --- | --- |
+| 50 s after the drop | 1 | It exited with 4, and named the file. | |
+| As in the script | 1 | The same | |
+| As in the script | 1 | It exited with 0. | It was served and verified. |
+| A second or one revoke after the drop | 3 | It exited with 0. | It was served and verified. |
+| At the drop, or a second later | 2 | It exited with 4 only for the setting `backups`, which the survivor did not know to be accepted. | It was served and verified. |
+
+So no run hid a loss. Two more runs were void: a first copy took that exit with 4 for a verdict, and one run's ports were in use.
 
 ## Held only when run again
 

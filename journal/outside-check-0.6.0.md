@@ -3,7 +3,8 @@
 A model that wrote none of the code recorded what clients sent and got back while nodes, feeders and hosts failed, and
 judged the record with checkers that share no code with the project. **It found no bug.** It ran the programs of 606caa41,
 unchanged, as separate processes on eight cores of one crowded machine, so it says nothing of speed or of a large fleet.
-The two fixes of clocks that came after that commit were not in these runs.
+It was [repeated after the last fixes](#repeated-after-the-last-fixes). That found no bug either, but two of its eight
+runs met a case that the checkers do not know, and got no clean verdict.
 
 It extended the earlier testers' recorder with a caller and a checker for the stream, lists and erasure. Calls went by
 HTTPS to any node, through the Java client and through the command.
@@ -56,6 +57,37 @@ found that, and passed the three records with holds again.
 
 A real component that acted after its permit had closed was named for 7 effects after a complete receipt, and 9 after
 `last_stale`. Its latest came 3.9 s after acceptance, so only a planted record has tested the check of the bound itself.
+
+## Repeated after the last fixes
+Another model that wrote none of the code ran the check once on 9b1e56c9, three clusters at a time on eight cores each.
+**Its verdict was "incomplete": six runs held, and two got no result.**
+
+| Run | Result | Faults | Requests | Receipts | Effects | Events read |
+| --- | --- | --- | --- | --- | --- | --- |
+| Five nodes in three sites | No result | 33 | 45,068 | 31,699 | 5,741,402 | 82,586 |
+| The same, under holds | Held | 42 | 18,244 | 4,281 | 204,749 | 17,868 |
+| Three nodes, with a change of members | No result | 25 | 50,251 | 32,530 | 4,590,681 | 80,759 |
+| An upgrade of three from 04dc6709 | Held | none | 126,838 | 109,630 | 2,185,142 | 216,217 |
+| An upgrade of five | Held | 24 | 89,688 | 80,096 | 4,222,530 | 170,681 |
+| An upgrade of three, under holds | Held | 28 | 22,746 | 3,644 | 155,071 | 10,132 |
+| A component that acts late | It was named | none | 11,378 | 5,308 | 3,535,480 | 17,874 |
+| One caller through a recovery and a restore | Held | none | | | | |
+
+Here the faults leave out the upgrades' own restarts. Two checkers each found 14 of 14 violations that were planted in the
+record with holds. None were planted for the checker of revokes, since that uses a run which got no result.
+
+In both of those runs the leader's clock was set back while other nodes were down or cut off. The log then
+[doubted the time](../docs/safety.md#when-the-time-is-in-doubt), and held the grants that came to their ends. The manual
+had named only a step of most clocks, and now names this too. The checkers of these runs expect no hold.
+
+| Alarm | What the record shows |
+| --- | --- |
+| 124 and 13 receipts were missing, and 7 that callers had read were among them | The last search did not ask for holds. The missing ids are exactly the 121 holds and 16 lifts that the stream gave in the case `(clock jump)`. An end or a lift closed each hold. |
+| The checker of the stream, lists and erasure crashed on those ids | With those receipts filled in from the stream, it found no violation in either record. That does not test those receipts' own events. |
+| One lookup gave a live grant's epoch with no ticket | The grant's end came during that call, and its revoke was accepted within 80 ms. The checker allows no time between the two. |
+
+The checker of revokes reported nothing else, so no effect was late and no accepted revoke was lost. Nothing checked that
+each of the log's own holds and lifts was due. Of those whose end was matched, the earliest hold came 0.46 s before it.
 
 ## Not covered
 - In the upgrades under faults, feeders, agents and components took the new release only if a fault restarted them

@@ -89,6 +89,11 @@ had named only a step of most clocks, and now names this too. The checkers of th
 The checker of revokes reported nothing else, so no effect was late and no accepted revoke was lost. Nothing checked that
 each of the log's own holds and lifts was due. Of those whose end was matched, the earliest hold came 0.46 s before it.
 
+As a control, both runs were made again with no wrong clocks, and held. They had 72 faults, 109,207 requests and 15
+million effects. The checker of revokes found 13 planted violations and missed none, but had no time for the last. The
+checker of what follows a revoke found 14 of 14. The control does not replace the two runs: the next step is to teach
+the checkers the log's own holds, and repeat those.
+
 ## Not covered
 - In the upgrades under faults, feeders, agents and components took the new release only if a fault restarted them
   after the last node's upgrade, so few or none did.

@@ -257,7 +257,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [between-machines](between-machines.md): A new path for receipts was a gain on one machine, and a loss on 57.
 - [upgrade-to-0.6.0](upgrade-to-0.6.0.md): A cluster of 04dc6709 was upgraded node by node under load, with no violation.
 - [outside-check-0.6.0](outside-check-0.6.0.md): An outside record of 0.6.0 under faults, and what it did not cover.
-- [national-run](national-run.md): The national size on one build, and the questions that needed many machines.
+- [national-run](national-run.md): The national size on one build: fifteen minutes at the peak, a lost region, and 10,000 hosts.
 
 ## Old names
 

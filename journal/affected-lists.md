@@ -88,6 +88,9 @@ The model for lists after a recovery expected that a grant can be given again on
 cannot: the recovery's hold stays on its cell until it is revoked by name. The model now takes that refusal, and asserts
 that its own count is the receipt's.
 
+## Under the peak
+One run at 6df8f453 listed 3 million of 100 million grants in 81 s, beside the peak, and lost no work. That would be 13 minutes for a billion, which misses the target of ten. Its cause was not traced.
+
 ## What is left
 - Run the benchmark at a billion grants, under the peak. If it misses, start the others' scans at once.
 - A case scans once for each whole app that it revoked, and its patients are not counted if they are under several receipts.

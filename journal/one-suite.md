@@ -56,4 +56,16 @@ So the suite does show the slow tail that nobody had seen, and hundreds of kills
 either yet. It still calls those runs `ok`, since it fails only on a wrong or missing answer. The case takes 200 s, where we had
 estimated 170.
 
-The other cases have run only at small sizes, to check that they work.
+### The other default cases
+These ran later, on 04dc6709's product and on the release's candidates, in turn. No run lost work in a guard, but for 1.6 ms in 04dc6709's `wide`.
+
+| case | 04dc6709 | the log's cores | 0.6.0 | the log's cores |
+| --- | --- | --- | --- | --- |
+| `bursts` | 28.2 / 37, 26.5 / 38, 25.1 / 49 | 4.5 to 4.7 | 25.5 / 42, 25.6 / 40, 26.3 / 38 | 3.7 to 3.9 |
+| `idle` | 17.0 / 26, 16.3 / 27, 17.1 / 29 | 2.3 to 2.4 | 16.6 / 22, 16.8 / 27, 16.8 / 28 | 1.6 to 1.7 |
+| `regions` | 136 / 171, 136 / 162, 134 / 158 | 9.0 to 10.1 | 135 / 162, 261 / 2,305, 140 / 222 | 8.7 to 10.4 |
+| `peak` | 6.5 / 13.5, 6.6 / 12.7, 6.2 / 12.2 | 6.0 to 6.4 | 5.3 / 12.5, 5.8 / 13.8, 6.7 / 21.7 | 6.9 to 7.5 |
+| `wide` | 512 / 2,401 of those that came; two runs were cut off at our limit | 9.5 | 111 / 545, 94 / 724, 103 / 596 | 9.3 to 9.7 |
+
+The second and third `regions` of 0.6.0 had 11.4 and 4.7 cores stolen, and no other had more than 0.7. `wide` failed for both builds, with the hosts' threads saturated. 04dc6709 never completed 20,715 revokes, and 89,398 grants were
+not made. 0.6.0 completed every revoke, and [some grants were not made](bugs/storm-holds-up-new-grants.md). **At the peak with few hosts, the log uses about 15% more CPU than it did.** That was not traced.

@@ -797,6 +797,7 @@ it is a [known issue](../../docs/known-issues.md), and **limit** that the manual
 
 - **Open:** [Apps are never freed](apps-are-never-freed.md)
 - **Open:** [Busy callers slow the others down](busy-callers-slow-others.md)
+- **Open:** [A storm holds up new grants](storm-holds-up-new-grants.md)
 - **Open:** [A start of the whole log stalls](cold-start-stalls.md), as `unexplained-stalls`
 - **Open:** [A host whose feeders fail can lose its lease before it dials the log](feeders-faults-cost-leases.md)
 - **Open:** [Heavy requests and very large fleets cost leases](heavy-load-costs-leases.md)

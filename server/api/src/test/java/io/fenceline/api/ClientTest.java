@@ -16,6 +16,7 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
@@ -159,6 +160,25 @@ class ClientTest {
     Thread.sleep(500);
     assertThat(first.service().held).hasSize(512);
     assertThat(grants).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  @KnownBug(name = "storm-holds-up-new-grants", failsWith = "a grant behind a backlog of revokes")
+  void aGrantReachesALogThatIsBehindWithRevokes() throws Exception {
+    FencelineClient client = cluster.client(profile);
+    var revocations =
+        IntStream.range(0, 6_000).mapToObj(i -> client.revoke(Targets.patient("p" + i))).toList();
+    Awaitility.await().until(() -> first.service().held.size() >= 512);
+    Thread.sleep(500);
+
+    var grant = client.grant(Grant.of("new", "a", "s"));
+    Thread.sleep(1_000);
+
+    assertThat(revocations).noneMatch(revocation -> revocation.accepted().isDone());
+    assertThat(grant).isNotDone();
+    assertThat(first.service().held.stream().filter(each -> each.request().hasGrant()))
+        .as("a grant behind a backlog of revokes")
+        .hasSize(1);
   }
 
   @Test

@@ -63,6 +63,11 @@ directory. Every time, the old receipt verified under the old key, and so did a 
 
 The nodes of both builds of 0.1.0 first refused to start, and asked for `node claim`. That is a step in the changelog of 0.5.0, and they started after it.
 
+## The full CI
+
+It passed on a clean clone of ee48a486, with 6,542 tests. That took 57 minutes, since the machine was about half as slow again as usual, so there was no time for a second run. The later commits change one refusal's words,
+the condition of one log line, an alert's text and two tests. The build with lint, and the jobs near those changes, were run on them.
+
 ## Repeated code
 
 A search for repeated runs of six lines in what has changed since 04dc6709 gave 169 pairs, of which 157 are alike only in shape. The 25 longest are mostly declarations of options and messages, and tests' set-up. None was merged this late.

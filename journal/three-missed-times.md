@@ -40,7 +40,7 @@ These are [three runs at the peak](after-an-election.md#timed-afterwards).
 
 The silence is [what TCP needs](fast-failover.md) to send a lost packet again, so a shorter one would depose healthy leaders. It leaves 100 ms for the rest, which takes 170 to 200. At 100 revokes a second the whole took
 [344 ms](ready-successor.md#cold-code), so the excess comes with the load: about 3,000 revokes and 900 grants have queued, and meet a leader whose code has only been rehearsed. The last 60 to 90 ms were not traced by stage in these runs.
-A killed leader needs no silence, and missed its 250 ms in one run of three, with 283.
+A killed leader needs no silence, and missed its 250 ms in one run of three, with 283. The release's candidate ee48a486 took 476, 398 and 402 ms for a pause, and 360, 257 and 237 for a kill. Its first run was short of CPU.
 
 Tried and kept were the rehearsal, its larger size, sending the oldest revokes first, and hosts that leave a paused leader at once. Together they took it from 866 to under 460.
 

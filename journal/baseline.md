@@ -7,6 +7,10 @@ with e99d6e2, the candidate.
 - On `box-storm`, the baseline does not keep up. The candidate completes every revoke, but with a p99 of
   426 to 1,679 ms, far from the aim of 10 to 20 ms.
 
+## Release 0.6.0
+The same drill, `small-storm`, ran in turns with ee48a486 on another such machine. The baseline took 10.6 / 26.5, 9.8 / 28.6 and 9.7 / 23.5 ms as p50 / p99, and the release 5.5 / 27.0, 5.8 / 18.5 and 5.7 / 22.0.
+All six held. The median fell by two fifths, and the ranges of the p99 overlap.
+
 ## Method
 
 Three runs of each commit, alternating and baseline first, on a 32-core AMD EPYC VM that ran nothing else. Its

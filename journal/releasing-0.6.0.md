@@ -65,7 +65,7 @@ The nodes of both builds of 0.1.0 first refused to start, and asked for `node cl
 
 ## The full CI
 
-It passed on a clean clone of ee48a486, with 6,542 tests. That took 57 minutes, since the machine was about half as slow again as usual, so there was no time for a second run. The later commits change one refusal's words,
+It passed on a clean clone of ee48a486, with 6,542 tests. That took 57 minutes, since the machine was about half as slow again as usual, so there was no time for a second run. The later commits change three refusals' words,
 the condition of one log line, an alert's text and two tests. The build with lint, and the jobs near those changes, were run on them.
 
 ## Repeated code

@@ -12,7 +12,7 @@ Only the command that saved the list asked for the gaps. The signed statement di
 ## Fix
 A case's statement has a line for each gap, which each signer compares with its own ledger. A list with a gap is not exact, in the API, the console and both verifiers. The format had not been released.
 
-A second model read the fix, and found that a case which the gap had swallowed whole was answered as a misspelling. That refusal now says that its revokes may have been lost.
+A second model read the fix, and found that a case which the gap had swallowed whole was answered as a misspelling. That refusal now says that its revokes may have been lost. Those of a bundle and of a report of erasure name that possibility too, which no test checks.
 
 ## Cost
 Nothing says which cases a gap had revokes of. So after a restore or a recovery every case's list is not exact, and `affected --case` exits with 4. A receipt's own list is as before.

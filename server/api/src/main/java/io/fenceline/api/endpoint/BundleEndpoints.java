@@ -148,7 +148,9 @@ public record BundleEndpoints(
                 UNAVAILABLE.retryAfter(
                     RETRY_MILLIS, "some of these revokes await their seal or their roll call"));
     if (evidence.requests().isEmpty()) {
-      throw NOT_FOUND.because("no revoke is of this case and time; a case must be spelled exactly");
+      throw NOT_FOUND.because(
+          "no revoke is of this case and time; a case must be spelled exactly,"
+              + " and a restore or a recovery can lose its revokes");
     }
     return new Gathered(evidence, evidence.examine());
   }

@@ -151,7 +151,9 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
     return call.offload(workers, revokes::last)
         .compose(last -> {
           if (last.isEmpty() && ofCase.isPresent()) {
-            throw NOT_FOUND.because("no revoke is of this case; a case must be spelled exactly");
+            throw NOT_FOUND.because(
+                "no revoke is of this case; a case must be spelled exactly,"
+                    + " and a restore or a recovery can lose its revokes");
           }
           return last.isEmpty()
               ? Future.succeededFuture(query)

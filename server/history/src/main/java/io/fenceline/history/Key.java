@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 record Key(int era, Kind kind, int group, long number) {
   /** Each format only adds to what a record can say, so the same code reads them all. */
-  static final int FORMAT = 8;
+  static final int FORMAT = 9;
 
   static final int BYTES = 17;
 

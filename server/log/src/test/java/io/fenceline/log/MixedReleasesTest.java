@@ -203,7 +203,7 @@ class MixedReleasesTest {
 
   /** Version 4 was the first to heed the condition. */
   @ParameterizedTest
-  @ValueSource(ints = {3, OLD, 5, Ledger.FORMAT_VERSION})
+  @ValueSource(ints = {3, OLD, 5, 8, Ledger.FORMAT_VERSION})
   void noLeaderIsPassedARevokeWhoseConditionItWouldIgnore(int version)
       throws InvalidProtocolBufferException {
     node.leader = "n2";

@@ -55,7 +55,7 @@ public final class Ledger {
   public static final String SET_ASIDE = "set-aside/";
 
   /** Of the log's entries and the messages between log nodes. Earlier entries still apply. */
-  public static final int FORMAT_VERSION = 8;
+  public static final int FORMAT_VERSION = 9;
 
   /**
    * How much is remembered.

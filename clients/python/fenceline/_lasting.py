@@ -7,7 +7,7 @@ They also keep a result back until no crash or failover can take away a row that
 
 import functools
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, NoReturn
 from weakref import WeakSet
 
@@ -18,6 +18,7 @@ from ._statement import raise_if_unchecked
 
 _SEARCH = "SELECT fenceline_guard.lasting_call_in_text(%s)"
 _AWAIT_DURABLE = "SELECT fenceline_guard.await_durable(%s)"
+_FAIL_TRANSACTION = "DO $$ BEGIN RAISE 'a COPY TO under a ticket was refused'; END $$"
 _execute = psycopg.Cursor.execute
 _searched: WeakSet[psycopg.Connection[Any]] = WeakSet()
 
@@ -74,10 +75,18 @@ def _refuse_stream(connection: psycopg.Connection[Any], rows: Any) -> NoReturn:
 
 @contextmanager
 def _after_copy(connection: psycopg.Connection[Any], block: Any) -> Iterator[Any]:
-    with block as copy:
-        if copy.cursor.pgresult.status != psycopg.pq.ExecStatus.COPY_IN:
-            _refuse_stream(connection, copy)
-        yield copy
+    """Only the server can tell a COPY's direction, and by then its query may have changed rows."""
+    refused = False
+    try:
+        with block as copy:
+            refused = copy.cursor.pgresult.status != psycopg.pq.ExecStatus.COPY_IN
+            if refused:
+                _refuse_stream(connection, copy)
+            yield copy
+    finally:
+        if refused:
+            with suppress(psycopg.Error):
+                _execute(psycopg.Cursor(connection), _FAIL_TRANSACTION, prepare=False)
     await_durable(connection)
 
 

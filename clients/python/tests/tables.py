@@ -170,6 +170,21 @@ class Tables(unittest.TestCase):
             stream()
         self.assertEqual(len(seen), 2)
 
+    def test_what_a_refused_copy_has_changed_is_not_committed(self) -> None:
+        admin.execute("CREATE TABLE public.jobs AS SELECT generate_series(1, 5) AS id")
+        self.addCleanup(admin.execute, "DROP TABLE public.jobs")
+        admin.execute("GRANT ALL ON public.jobs TO worker")
+        admin.execute("SELECT fenceline_guard.declare_no_patient_data('public.jobs')")
+
+        def take() -> None:
+            with self.connection.cursor().copy("COPY (DELETE FROM jobs RETURNING id) TO STDOUT"):
+                self.fail("it was not refused")
+
+        for _ in range(10):
+            with self.assertRaises(psycopg.Error), self.database.transaction(LIVE):
+                self.assertRaisesRegex(ValueError, "named cursor", take)
+        self.assertEqual(admin.execute("SELECT count(*) FROM public.jobs").fetchall(), [(5,)])
+
     def test_paging_gives_every_live_row(self) -> None:
         page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"
         rows: list[Any] = []

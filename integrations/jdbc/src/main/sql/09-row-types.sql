@@ -34,8 +34,10 @@ BEGIN
   EXECUTE format('DROP CAST IF EXISTS (%s AS %s)', sources[1]::regtype, (fenceline_guard.row_types(stored))[1]::regtype);
 END $$;
 
--- Definitions spell that cast out, so they must follow when the table gets its own name back.
+-- Definitions spell that cast out, so they must follow when the table gets its own name back. The server wrote
+-- them, so they have no comments, and a quote in a constant or a name is doubled.
 CREATE OR REPLACE FUNCTION fenceline_guard.with_cast_to(definitions text, stored regclass, former_type text) RETURNS text
 LANGUAGE sql STABLE AS $$
-  SELECT regexp_replace(definitions, '::' || regexp_replace(former_type, '\W', '\\\&', 'g') || '(?![\w$])',
-    '::' || replace((fenceline_guard.row_types(stored))[1]::regtype::text, '\', '\\'), 'g') $$;
+  SELECT coalesce(string_agg(CASE token[1] WHEN '::' || former_type THEN '::' || (fenceline_guard.row_types(stored))[1]::regtype::text ELSE token[1] END, '' ORDER BY n), '')
+  FROM regexp_matches(definitions, '::' || regexp_replace(former_type, '\W', '\\\&', 'g') || $r$(?![\w$".])|'[^']*'|"[^"]*"|[^'":]+|.$r$, 'g')
+    WITH ORDINALITY AS found(token, n) $$;

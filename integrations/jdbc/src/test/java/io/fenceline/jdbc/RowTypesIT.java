@@ -49,6 +49,22 @@ class RowTypesIT extends Patients {
   }
 
   @Test
+  void aMigrationLeavesTextsAndNamesThatLookLikeTheCast() throws Exception {
+    create(TABLE + HEADING, "t");
+    create(
+        """
+        CREATE VIEW tags AS SELECT id AS "it's::t_stored", 'it''s "db::t_stored' || heading(r) AS tag FROM t r;
+        CREATE FUNCTION origin() RETURNS text RETURN (SELECT 'db::t_stored ' || count(*) FROM t)
+        """);
+
+    migrate("ALTER TABLE t ADD unit text");
+
+    assertThat(run("SELECT tag FROM tags WHERE \"it's::t_stored\" = 2"))
+        .containsExactly("it's \"db::t_stored" + LIVE);
+    assertThat(run("SELECT origin()")).containsExactly("db::t_stored 1");
+  }
+
+  @Test
   void aMigrationNamesAFunctionOfTheViewAndItsRemedyWorks() throws Exception {
     create(TABLE, "t");
     create(HEADING);

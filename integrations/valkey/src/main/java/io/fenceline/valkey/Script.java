@@ -11,8 +11,12 @@ enum Script {
   /** Gives the server's time in milliseconds. */
   TIME("return {string.format('%d', now())}"),
 
-  /** Gives a text that is new at each start of the server. */
-  RUN("return {string.match(redis.call('INFO', 'server'), 'run_id:(%x+)')}"),
+  /** Gives a text that is new at each start of the server, and each time that it is promoted. */
+  RUN(
+      """
+      return {string.match(redis.call('INFO', 'server'), 'run_id:(%x+)') .. ' '
+        .. string.match(redis.call('INFO', 'replication'), 'master_replid:(%x+)')}
+      """),
 
   /** Gives the key's value, or nothing. */
   GET("return {redis.call('GET', KEYS[1]) or nil}"),

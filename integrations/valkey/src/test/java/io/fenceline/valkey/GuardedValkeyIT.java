@@ -159,7 +159,12 @@ class GuardedValkeyIT {
     try (Permit.Scope own = Gate.exempt();
         Child second = TestValkey.start(other, port);
         Jedis client = new Jedis("127.0.0.1", port, 60_000)) {
-      assertThat(store(new JedisScripts(client)).erasure().wasRestoredSince(mark)).isTrue();
+      Erasure failingOver = store(new JedisScripts(client)).erasure();
+      assertThat(failingOver.wasRestoredSince(mark)).isTrue();
+      String asPrimary = failingOver.mark();
+      client.replicaof("127.0.0.1", FreePorts.one());
+      client.replicaofNoOne();
+      assertThat(failingOver.wasRestoredSince(asPrimary)).as("after a failback").isTrue();
     }
   }
 

@@ -4,16 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.data.CountedPurge;
 import io.fenceline.data.Erasure;
-import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.Permit;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.SortedSet;
 import javax.sql.DataSource;
 
 /**
@@ -21,18 +14,6 @@ import javax.sql.DataSource;
  * erasure.
  */
 public final class DatabaseErasure implements Erasure {
-  /**
-   * Every protected table, even one that this role cannot see, and whether it may purge all of it.
-   */
-  private static final String TABLES =
-      """
-      SELECT coalesce(shown, stored)::text, coalesce(fenceline_guard.is_purged_by_default(stored, shown)
-        AND fenceline_guard.fault(stored) IS NULL AND fenceline_guard.gets_every_row(current_user, stored, '{r}'), false)
-      FROM fenceline_guard.tables t WHERE NOT EXISTS (
-        SELECT FROM pg_inherits JOIN fenceline_guard.tables p ON p.stored = inhparent WHERE inhrelid = t.stored)
-      ORDER BY 1
-      """;
-
   /** With the words around it, that fills a text of exceptions. */
   private static final int MAX_NAME_BYTES = 80;
 
@@ -46,17 +27,9 @@ public final class DatabaseErasure implements Erasure {
 
   @Override
   public Left erase(long through) throws SQLException {
-    long kept = 0;
-    List<String> spared = new ArrayList<>();
-    for (Map.Entry<String, Boolean> table : tables().entrySet()) {
-      if (table.getValue()) {
-        TablePurge purge = new TablePurge(guard, source, table.getKey(), true);
-        kept += CountedPurge.<SQLException>run(guard, through, purge::forEachRow, purge::run);
-      } else {
-        spared.add(table.getKey());
-      }
-    }
-    return new Left(kept, spared.isEmpty() ? "" : describe(spared));
+    var sweep = new DatabaseSweep(guard, source);
+    long kept = CountedPurge.<SQLException>run(guard, through, sweep::forEachRow, sweep::purge);
+    return new Left(kept, sweep.spared().isEmpty() ? "" : describe(sweep.spared()));
   }
 
   @Override
@@ -69,20 +42,8 @@ public final class DatabaseErasure implements Erasure {
     return DatabaseMark.wasRestoredSince(source, mark);
   }
 
-  private Map<String, Boolean> tables() throws SQLException {
-    Map<String, Boolean> tables = new LinkedHashMap<>();
-    try (Borrowed borrowed = source.borrow();
-        PreparedStatement query = borrowed.prepare(TABLES);
-        Permit.Scope own = Gate.exempt()) {
-      for (ResultSet found = query.executeQuery(); found.next(); ) {
-        tables.put(found.getString(1), found.getBoolean(2));
-      }
-    }
-    return tables;
-  }
-
-  private static String describe(List<String> spared) {
-    String first = spared.get(0);
+  private static String describe(SortedSet<String> spared) {
+    String first = spared.first();
     boolean fits =
         first.getBytes(UTF_8).length <= MAX_NAME_BYTES
             && first.chars().noneMatch(Character::isISOControl);

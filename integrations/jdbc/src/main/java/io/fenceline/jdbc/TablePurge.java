@@ -27,13 +27,6 @@ public final class TablePurge {
   private static final String BEGIN = "SELECT fenceline_guard.begin_sweep(?::text[], %b)";
   private static final String PURGE = "SELECT * FROM fenceline_guard.purge(?::int8::oid, ?::jsonb)";
 
-  /** A commit that waits for the disk takes all earlier ones with it. */
-  private static final String FLUSH =
-      """
-      SELECT CASE WHEN pg_current_wal_flush_lsn() < pg_current_wal_insert_lsn() THEN concat(
-        set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'fenceline', ''::text)) ELSE '' END
-      """;
-
   /** How many revoked rows one scan keeps in memory. */
   private static final int MAX_FOUND = 100_000;
 
@@ -114,29 +107,19 @@ public final class TablePurge {
     return counts.deleted;
   }
 
-  /**
-   * Gives each row's tickets, revoked or not, or null if they are damaged. No crash brings back a
-   * row that it did not find, whoever deleted that and however it was committed.
-   */
-  void forEachRow(Consumer<@Nullable List<Ticket>> visitor) throws SQLException {
-    try (Borrowed borrowed = source.borrow()) {
-      String scan =
-          borrowed.ask(SCAN, Schema.describe(borrowed.session.driver, table).storedId(), table);
-      try (PreparedStatement query = borrowed.prepare(scan);
-          Permit.Scope own = Gate.exempt()) {
-        for (ResultSet rows = withRevokedRows(borrowed, Set.of(), query::executeQuery);
-            rows.next(); ) {
-          try {
-            visitor.accept(TicketsColumn.read(rows, 2));
-          } catch (SqlStates.Stated damaged) {
-            visitor.accept(null);
-          }
+  /** Gives each row's tickets, revoked or not, or null if they are damaged. */
+  void forEachRow(Borrowed borrowed, Consumer<@Nullable List<Ticket>> visitor) throws SQLException {
+    String scan =
+        borrowed.ask(SCAN, Schema.describe(borrowed.session.driver, table).storedId(), table);
+    try (PreparedStatement query = borrowed.prepare(scan);
+        Permit.Scope own = Gate.exempt()) {
+      for (ResultSet rows = withRevokedRows(borrowed, Set.of(), query::executeQuery);
+          rows.next(); ) {
+        try {
+          visitor.accept(TicketsColumn.read(rows, 2));
+        } catch (SqlStates.Stated damaged) {
+          visitor.accept(null);
         }
-      }
-      // On the scan's own connection, which a crash in between would have ended.
-      if (!borrowed.isCallers) {
-        borrowed.ask(FLUSH);
-        borrowed.commitOwnRecord();
       }
     }
   }

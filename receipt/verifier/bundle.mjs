@@ -162,7 +162,7 @@ function openWitnessedLater(header, trust) {
 /**
  * @param {Buffer} file @param {import('./trust.mjs').Trust} trust @param {any} [kept] a checkpoint that its log must extend
  * @param {Buffer} [erasure] the report of erasure beside it
- * @returns {string} what was proven
+ * @returns {{proven: string, part: import('./parts.mjs').Part}}
  */
 export function verifyBundle(file, trust, kept, erasure) {
   const parts = read(file);
@@ -218,7 +218,9 @@ export function verifyBundle(file, trust, kept, erasure) {
   const restored = manifest.through >= IDS_SKIPPED_BY_RESTORE || !header.checkpoint.startsWith(`fenceline/${parts.request.at(-1).cluster}\n`);
   const unchecked = header.consistency ? '; its proof from an earlier checkpoint was not checked, as none was given' : '';
   const uncounted = summary.uncounted ? `, apart from those of ${summary.uncounted} revokes that did not count them` : '';
-  return `${summary.revokes} revokes ended ${summary.ended} live grants${uncounted}; the guarded work of all ${summary.components} components ` +
+  const part = { ...manifest.selection, last, origin: header.checkpoint.split('\n')[0] };
+  const isPart = part.case && (part.from || part.until);
+  const proven = `${summary.revokes} revokes ended ${summary.ended} live grants${uncounted}; the guarded work of all ${summary.components} components ` +
     `stopped by ${summary.last_stale}; ${summary.not_heard_from.length} not heard from` +
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +
@@ -226,6 +228,8 @@ export function verifyBundle(file, trust, kept, erasure) {
     (restored && !manifest.gaps ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
     afterRecovery(parts.request.at(-1).recovery) +
     weakGuards(parts.registry.flatMap((step) => step.joined)) + `; it has only the revokes${selected(manifest.selection)}${counted}` +
+    (isPart ? '; it may be ONLY PART of the case' : '') +
     (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}` +
-    (erasure ? `; ${verifyErasure(erasure, trust, { case: manifest.selection.case, last })}` : '');
+    (erasure ? `; ${verifyErasure(erasure, trust, [part], true)}` : '');
+  return { proven, part };
 }

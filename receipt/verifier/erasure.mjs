@@ -24,22 +24,39 @@ function stateOf({ statement, retired, due }, report) {
   return due && micros(report.at) > micros(due) ? 'overdue' : 'pending';
 }
 
+/** @param {any} report */
+function limitsOf({ format, gaps = [], case: reference }) {
+  if (format === 1) return `; a report of this older format names no gap in the log${reference ? '' : ', and MAY BE ABOUT ITS LAST REVOKE ALONE'}`;
+  return gaps.map((/** @type {any} */ { from, until }) =>
+    `; a RECOVERY or a restore has lost any revoke ${micros(from) ? `from ${from} to ${until}` : 'of an unknown time'}, and any store that was declared then`).join('');
+}
+
 /**
- * @param {Buffer} bytes @param {import('./trust.mjs').Trust} trust @param {{case?: string, last: number}} [bundle] the case and the last revoke of the bundle that it is beside
+ * @param {Buffer} bytes @param {import('./trust.mjs').Trust} trust
+ * @param {import('./parts.mjs').Part[]} bundles those that came with it. It must cover the ones of its case.
+ * @param {boolean} [paired] whether it is named for them, and so must be of their case
  * @returns {string} what was proven
  */
-export function verifyErasure(bytes, trust, bundle) {
+export function verifyErasure(bytes, trust, bundles, paired = false) {
   const report = parseStrictly(bytes);
-  check(report.format === 1, `this is erasure report format ${report.format}, and only format 1 is known`);
+  check(report.format === 1 || report.format === 2, `this is erasure report format ${report.format}, and only formats 1 and 2 are known`);
   check(report.proof, "it has no proof: save one with 'fenceline erasure show --out'");
-  only(report, 'format cluster through at stores proof', 'case');
+  only(report, 'format cluster through at stores proof', report.format === 1 ? 'case' : 'case gaps');
   only(report.proof, 'leaf checkpoint endorsement');
   check(report.case !== '', 'its case is empty');
+  check(!('gaps' in report) || report.gaps.length > 0, 'bad gaps');
+  const gaps = (report.gaps ?? []).flatMap((/** @type {any} */ gap) => {
+    only(gap, 'from until');
+    return [time(gap.from), time(gap.until)];
+  });
   const log = openLog(report.proof, trust);
   const head = [text(report.cluster), text(report.case ?? ''), u64(report.through), time(report.at), u32(report.stores.length)];
-  checkLeaf(log, report.proof.leaf, [1, 'E', [...head, ...report.stores.flatMap(storeFields)]], 'the report');
-  check(!bundle || bundle.case === report.case, 'the report of erasure beside it is of another case');
-  check(!bundle || bundle.last <= report.through, `the report of erasure beside it stops at receipt ${report.through}, and it goes on to ${bundle?.last}`);
+  checkLeaf(log, report.proof.leaf, [report.format, 'E', [...head, ...report.stores.flatMap(storeFields), ...gaps]], 'the report');
+  for (const bundle of bundles.filter((each) => paired || each.case === report.case)) {
+    check(bundle.case === report.case, 'the report of erasure beside it is of another case');
+    check(report.proof.checkpoint.startsWith(`${bundle.origin}\n`), 'a restore or a recovery lies between the report of erasure and the bundle beside it');
+    check(bundle.last <= report.through, `the report of erasure stops at receipt ${report.through}, and the bundle beside it goes on to ${bundle.last}`);
+  }
   const others = [];
   for (const store of report.stores) {
     check(store.state === stateOf(store, report), 'the state of a store was changed');
@@ -47,5 +64,5 @@ export function verifyErasure(bytes, trust, bundle) {
   }
   const subject = 'case' in report ? `case ${plain(report.case)}` : 'the revokes';
   return `at ${report.at}, ${report.stores.length - others.length} of ${report.stores.length} stores had erased ${subject} through receipt ` +
-    `${report.through}${others.join('')}; each erasure is its owner's statement, which was recorded and not checked; signed by ${log.signers}`;
+    `${report.through}${others.join('')}${limitsOf(report)}; each erasure is its owner's statement, which was recorded and not checked; signed by ${log.signers}`;
 }

@@ -9,6 +9,7 @@ import { verifyBundle } from './bundle.mjs';
 import { check, plain } from './encodings.mjs';
 import { erasureOf, verifyErasure } from './erasure.mjs';
 import { isList, proofOf, verifyList } from './list.mjs';
+import { holesIn } from './parts.mjs';
 import { rollCallOf, verifyReceipt } from './receipt.mjs';
 import { parseKeyFile } from './trust.mjs';
 
@@ -23,15 +24,30 @@ function readArguments() {
   return { trust: parseKeyFile(readFileSync(keyFile, 'utf8')), files, kept };
 }
 
-/** @param {string} file @param {ReturnType<typeof readArguments>} given @returns {string} what was proven */
-function verify(file, { trust, kept }) {
+/** @param {Buffer | undefined} bytes */
+const isBundle = (bytes) => bytes?.[0] === 0x1f && bytes[1] === 0x8b;
+
+/**
+ * @param {string} file @param {ReturnType<typeof readArguments>} given @param {import('./parts.mjs').Part[]} parts gains a bundle's
+ * @returns {string | (() => string)} what was proven, or for a report, how to prove it once all bundles are known
+ */
+function verify(file, { trust, kept }, parts) {
   const bytes = isList(file) ? undefined : readFileSync(file);
-  if (bytes?.[0] === 0x1f && bytes[1] === 0x8b) {
-    return verifyBundle(bytes, trust, kept, existsSync(erasureOf(file)) ? readFileSync(erasureOf(file)) : undefined);
+  if (bytes && isBundle(bytes)) {
+    const { proven, part } = verifyBundle(bytes, trust, kept, existsSync(erasureOf(file)) ? readFileSync(erasureOf(file)) : undefined);
+    parts.push(part);
+    return proven;
+  }
+  check(bytes?.toString('latin1', 0, 4) !== 'PK\x03\x04', 'it is a zip file, as a bundle in parts is: unzip it, and name all its parts');
+  const isReport = bytes && /"stores"\s*:/.test(bytes.toString());
+  if (isReport) {
+    return () => {
+      check(!kept || parts.length > 0, '--checkpoint is for bundles');
+      return verifyErasure(bytes, trust, parts);
+    };
   }
   check(!kept, '--checkpoint is for bundles');
-  if (!bytes) return verifyList(file, trust);
-  return /"stores"\s*:/.test(bytes.toString()) ? verifyErasure(bytes, trust) : verifyReceipt(file, bytes, trust);
+  return bytes ? verifyReceipt(file, bytes, trust) : verifyList(file, trust);
 }
 
 /** @returns {number} the exit status */
@@ -44,14 +60,23 @@ function main() {
     return 2;
   }
   let status = 0;
+  /** @type {import('./parts.mjs').Part[]} */
+  const parts = [];
   const beside = new Set(given.files.flatMap((file) => [rollCallOf(file), proofOf(file)]));
-  for (const file of given.files.filter((name) => !beside.has(name))) {
+  const steps = given.files.filter((name) => !beside.has(name)).map((file) => ({ file, step: () => verify(file, given, parts) }));
+  for (const { file, step } of steps) {
     try {
-      console.log(`VERIFIED ${file}: ${verify(file, given)}`);
+      const proven = step();
+      if (typeof proven === 'string') console.log(`VERIFIED ${file}: ${proven}`);
+      else steps.push({ file, step: proven });
     } catch (error) {
       console.log(`REFUSED ${file}: ${reasonOf(error)}`);
       status = 1;
     }
+  }
+  for (const hole of holesIn(parts)) {
+    console.log(`REFUSED ${hole}`);
+    status = 1;
   }
   return status;
 }

@@ -2,6 +2,7 @@ package io.fenceline.receipt;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Which declared stores have erased some revokes. Each erasure is its owner's statement: the log
  * proves who said it and when, and not that it is true.
  *
- * @param format always {@link #FORMAT}
+ * @param format {@link #FORMAT}, or {@link #FORMAT_WITHOUT_GAPS} for one of release 0.6.0
  * @param caseReference the case whose revokes it is about, if any
  * @param through the last of those revokes
  * @param at when the log made it
  * @param stores every declared store, but those that were retired before the revokes
+ * @param gaps the times whose revokes a restore or a recovery has lost
  * @param proof absent unless it was asked for
  */
 @Json
@@ -28,8 +30,12 @@ public record ErasureReport(
     long through,
     @Time Instant at,
     List<Store> stores,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Manifest.Gap> gaps,
     RollCall.@Nullable Proof proof) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
+
+  /** It names no gap. If it has no case, it may be about its last revoke alone. */
+  public static final int FORMAT_WITHOUT_GAPS = 1;
 
   /** How a store stands. It follows from the rest of the report. */
   public enum State {
@@ -67,7 +73,7 @@ public record ErasureReport(
    *
    * @param owner the name of the token that may speak for it
    * @param due when the oldest of the revokes that no statement covers is to be erased
-   * @param statement an early one that covers the revokes without exceptions, or else the latest
+   * @param statement the latest, or if that has no exceptions, an early one that covers the revokes
    */
   @Json
   public record Store(
@@ -123,10 +129,12 @@ public record ErasureReport(
 
   /** Works out each store's state, whatever it was given as. */
   public ErasureReport {
-    if (format != FORMAT) {
+    if (format != FORMAT && format != FORMAT_WITHOUT_GAPS) {
       throw new IllegalArgumentException(
-          "this is erasure report format " + format + ", and only format " + FORMAT + " is known");
+          "this is erasure report format " + format + ", and only formats 1 and 2 are known");
     }
+    gaps = gaps == null ? List.of() : List.copyOf(gaps);
+    Checks.require(format == FORMAT || gaps.isEmpty(), "a report of format 1 has no gaps");
     requireNonNull(cluster, "cluster is missing");
     requireNonNull(at, "at is missing");
     stores =
@@ -137,12 +145,14 @@ public record ErasureReport(
 
   /** One without a proof. */
   public ErasureReport(
+      int format,
       String cluster,
       @Nullable String caseReference,
       long through,
       Instant at,
-      List<Store> stores) {
-    this(FORMAT, cluster, caseReference, through, at, stores, null);
+      List<Store> stores,
+      List<Manifest.Gap> gaps) {
+    this(format, cluster, caseReference, through, at, stores, gaps, null);
   }
 
   /** Whether a file claims to be one, and not a receipt. */
@@ -171,7 +181,7 @@ public record ErasureReport(
   }
 
   public ErasureReport with(RollCall.Proof proof) {
-    return new ErasureReport(format, cluster, caseReference, through, at, stores, proof);
+    return new ErasureReport(format, cluster, caseReference, through, at, stores, gaps, proof);
   }
 
   /** The file that a {@link Verifier} checks. */
@@ -204,6 +214,23 @@ public record ErasureReport(
         + stores.stream()
             .map(store -> "  " + Printable.of(store.describe()) + "\n")
             .collect(Collectors.joining())
+        + limits()
         + "Each erasure is its owner's statement, which Fenceline has recorded and not checked.";
+  }
+
+  private String limits() {
+    if (format == FORMAT_WITHOUT_GAPS) {
+      return "A report of this older format names no gap in the log"
+          + (caseReference == null ? ", and MAY BE ABOUT ITS LAST REVOKE ALONE" : "")
+          + ". Save a new one.\n";
+    }
+    return gaps.stream()
+        .map(gap ->
+            "A recovery or a restore has lost any revoke %s, and any store that was declared then. This says nothing of those.\n"
+                .formatted(
+                    gap.from().equals(Instant.EPOCH)
+                        ? "of an unknown time"
+                        : "from " + Wording.time(gap.from()) + " to " + Wording.time(gap.until())))
+        .collect(Collectors.joining());
   }
 }

@@ -88,16 +88,13 @@ public final class Leaves {
             .text(manifest.requester())
             .moment(manifest.at())
             .raw(Encodings.fromBase64(manifest.contents(), Sha256.BYTES, "the contents' hash"));
-    manifest
-        .gaps()
-        .forEach(gap -> leaf.u64(Moment.micros(gap.from())).u64(Moment.micros(gap.until())));
-    return leaf.leafHash();
+    return leaf.gaps(manifest.gaps()).leafHash();
   }
 
   /** The leaf hash of a report of erasure. */
   public static byte[] erasures(ErasureReport report) {
     Leaves leaf =
-        start(ErasureReport.FORMAT, 'E')
+        start(report.format(), 'E')
             .text(report.cluster())
             .text(requireNonNullElse(report.caseReference(), ""))
             .u64(report.through())
@@ -113,7 +110,12 @@ public final class Leaves {
         leaf.u64(said.through()).u64(said.kept()).text(said.exceptions());
       }
     }
-    return leaf.leafHash();
+    return leaf.gaps(report.gaps()).leafHash();
+  }
+
+  private Leaves gaps(List<Manifest.Gap> gaps) {
+    gaps.forEach(gap -> u64(Moment.micros(gap.from())).u64(Moment.micros(gap.until())));
+    return this;
   }
 
   static byte[] declarations(List<Declaration> declared) {

@@ -28,6 +28,16 @@ class SecondVerifierTest {
   }
 
   @Test
+  void bothTakeAReportOfTheFirstFormatForNoMoreThanItSays() throws Exception {
+    String key = Files.readString(Path.of("src/test/resources/erasure-of-0.6.0.pub"));
+    byte[] report = Files.readAllBytes(Path.of("src/test/resources/erasure-of-0.6.0.json"));
+
+    String limit = "MAY BE ABOUT ITS LAST REVOKE ALONE";
+    assertThat(Verifier.parse(key).verifyErasures(report).describe()).contains(limit);
+    assertThat(run(key, List.of(report)).get(0)).startsWith("VERIFIED").contains(limit);
+  }
+
+  @Test
   void itHonoursTheKeyFile() throws Exception {
     List<byte[]> example = List.of(Example.JSON.getBytes(UTF_8));
     VerifierKey signer =

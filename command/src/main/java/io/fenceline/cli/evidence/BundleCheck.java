@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,8 @@ final class BundleCheck {
       BundleSummary summary,
       SheetCheck.@Nullable Result sheet) {}
 
-  record Report(Verdict verdict, long lastRevoke, String text) {}
+  /** Its {@code origins} name the histories in which its parts were signed. */
+  record Report(Verdict verdict, Manifest.Selection selection, long lastRevoke, Set<String> origins, String text) {}
 
   @Option(
       names = "--checkpoint",
@@ -109,7 +111,7 @@ final class BundleCheck {
             sheet);
     String text =
         BundleText.render(parts) + "\n" + describe(verdict, parts.selection(), read.hasGrowth);
-    return new Report(verdict, read.lastRevoke, text);
+    return new Report(verdict, parts.selection(), read.lastRevoke, read.origins, text);
   }
 
   /** Verifies each part, and keeps only what they come to. */
@@ -118,6 +120,7 @@ final class BundleCheck {
     @Nullable BundleParts parts;
     boolean hasGrowth;
     long lastRevoke;
+    final Set<String> origins = new HashSet<>();
     private final BundleVerifier bundles;
 
     /** Each set of signers once, though witnesses give each part another time. */
@@ -135,6 +138,7 @@ final class BundleCheck {
       }
       Signatures found = bundles.signatures(bundle);
       signers.put(Set.copyOf(found.nodes()), found.describe());
+      origins.add(bundle.signed().unverified().origin());
       hasGrowth |= bundle.header().consistency() != null;
       List<Revoke> all = bundle.evidence().revokes();
       lastRevoke = Math.max(lastRevoke, all.getLast().id());

@@ -145,12 +145,12 @@ public final class ErasureCommands {
   @Command(
       name = "show",
       description =
-          "Shows which stores have erased a case, a revoke or all. Exits with 4 if one is overdue.")
+          "Shows which stores have erased a case, or all revokes. Exits with 4 if one is overdue.")
   static final class Show extends ClientCommand {
     @Option(names = "--case", paramLabel = "TEXT", description = "As given to 'revoke --case'.")
     @Nullable String caseReference;
 
-    @Option(names = "--receipt", paramLabel = "ID", description = "Only this revoke.")
+    @Option(names = "--receipt", paramLabel = "ID", description = "The revokes up to this one.")
     @Nullable Long receipt;
 
     @Option(

@@ -10,7 +10,6 @@ import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ErasureReport;
-import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.VerificationException;
@@ -71,10 +70,23 @@ record ErasureFile(String file, boolean verified, ErasureReport erasure, String 
     return new ErasureFile(file.toString(), true, report, signers);
   }
 
-  /** An earlier report of the same case says nothing of the revokes that have joined it since. */
-  void requireToCover(Manifest.Selection bundle, long lastRevoke) throws VerificationException {
-    if (!Objects.equals(bundle.caseReference(), erasure.caseReference())) {
+  boolean isOfTheCaseOf(BundleCheck.Report bundle) {
+    return Objects.equals(bundle.selection().caseReference(), erasure.caseReference());
+  }
+
+  /**
+   * An earlier report of the same case says nothing of the revokes that have joined it since, and
+   * the ids of two histories cannot be compared.
+   */
+  void requireToCover(BundleCheck.Report bundle) throws VerificationException {
+    long lastRevoke = bundle.lastRevoke();
+    if (!isOfTheCaseOf(bundle)) {
       throw new VerificationException("it is of another case than the bundle beside it", null);
+    }
+    if (!bundle.origins().contains(requireNonNull(erasure.proof()).signed().unverified().origin())) {
+      throw new VerificationException(
+          "a restore or a recovery lies between it and the bundle beside it; export them together",
+          null);
     }
     if (erasure.through() < lastRevoke) {
       throw new VerificationException(

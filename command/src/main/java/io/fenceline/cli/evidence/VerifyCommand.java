@@ -8,6 +8,7 @@ import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.receipt.Component;
 import io.fenceline.receipt.ErasureReport;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
@@ -18,6 +19,7 @@ import io.fenceline.receipt.WeakGuards;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +54,8 @@ public final class VerifyCommand extends BaseCommand {
   @Mixin final KeyOption key = new KeyOption();
   @Mixin final DirectoryOption directory = new DirectoryOption();
 
+  private final List<BundleCheck.Report> checked = new ArrayList<>();
+
   @Override
   protected Exit run() throws IOException {
     Verifier verifier = key.verifier(directory);
@@ -68,9 +72,29 @@ public final class VerifyCommand extends BaseCommand {
     }
     files = RollCallFiles.without(files).stream().filter(file -> !proofs.contains(file)).toList();
     Exit exit = Exit.DONE;
+    List<Path> reports = new ArrayList<>();
     for (Path file : files) {
       byte[] bytes = EvidenceFiles.start(file);
-      exit = check(verifier, file, bytes) ? exit : Exit.REFUSED;
+      if (EvidenceFiles.isBundle(bytes) || ListFile.isList(bytes) || !ErasureReport.isReport(bytes)) {
+        exit = check(verifier, file, bytes) ? exit : Exit.REFUSED;
+      } else {
+        reports.add(file);
+      }
+    }
+    // Whatever a report is named, it must cover the bundles of its case that came with it.
+    for (Path file : reports) {
+      if (checked.isEmpty()) {
+        requireNoOptionOfBundles(file);
+      }
+      exit = checkErasure(verifier, file, EvidenceFiles.start(file), null) ? exit : Exit.REFUSED;
+    }
+    for (Manifest.Selection hole :
+        CaseHoles.in(checked.stream().map(BundleCheck.Report::selection).toList())) {
+      refuse(
+          "the parts of case " + hole.caseReference(),
+          "they do not meet, and the revokes from %s until %s are missing"
+              .formatted(hole.from(), hole.until()));
+      exit = Exit.REFUSED;
     }
     return exit;
   }
@@ -82,10 +106,6 @@ public final class VerifyCommand extends BaseCommand {
     if (ListFile.isList(bytes)) {
       return checkList(verifier, file);
     }
-    if (ErasureReport.isReport(bytes)) {
-      requireNoOptionOfBundles(file);
-      return checkErasure(verifier, file, bytes, null);
-    }
     return checkReceipt(verifier, file, bytes);
   }
 
@@ -93,8 +113,11 @@ public final class VerifyCommand extends BaseCommand {
       Verifier verifier, Path file, byte[] bytes, BundleCheck.@Nullable Report bundle) {
     try {
       ErasureFile verdict = ErasureFile.verify(verifier, file, bytes);
-      if (bundle != null) {
-        verdict.requireToCover(bundle.verdict().manifest().selection(), bundle.lastRevoke());
+      for (BundleCheck.Report each :
+          bundle == null
+              ? checked.stream().filter(verdict::isOfTheCaseOf).toList()
+              : List.of(bundle)) {
+        verdict.requireToCover(each);
       }
       print(verdict, verdict::text);
       return true;
@@ -107,6 +130,7 @@ public final class VerifyCommand extends BaseCommand {
     try {
       BundleCheck.Report report = bundles.check(verifier, file, bytes, this::note);
       print(report.verdict(), report::text);
+      checked.add(report);
       Path erasure = ErasureFile.beside(file);
       return (!Files.exists(erasure)
               || checkErasure(verifier, erasure, EvidenceFiles.start(erasure), report))
@@ -155,10 +179,14 @@ public final class VerifyCommand extends BaseCommand {
   }
 
   private boolean refuse(Path file, VerificationException cause) {
-    print(
-        new Verdict(file.toString(), false, cause.getMessage(), null, null, null),
-        () -> Printable.of("NOT VERIFIED " + file + ": " + cause.getMessage()));
+    refuse(file.toString(), String.valueOf(cause.getMessage()));
     return false;
+  }
+
+  private void refuse(String what, String reason) {
+    print(
+        new Verdict(what, false, reason, null, null, null),
+        () -> Printable.of("NOT VERIFIED " + what + ": " + reason));
   }
 
   private String describe(Verdict verdict, Receipt receipt) {

@@ -894,7 +894,7 @@ paths:
   /v1/erasures/report:
     post:
       operationId: reportErasure
-      summary: Which stores have erased a case, one revoke or all revokes so far
+      summary: Which stores have erased a case, the revokes up to a receipt, or all so far
       description: Each erasure is its owner's statement. With `prove`, the reply verifies offline.
       security: [token: [audit]]
       parameters:
@@ -1783,7 +1783,16 @@ components:
       type: object
       required: [format, cluster, through, at, stores]
       properties:
-        format: { const: 1 }
+        format: { description: It is 1 until the log's nodes are upgraded., enum: [1, 2] }
+        gaps:
+          description: The times whose revokes a restore or a recovery has lost.
+          type: array
+          items:
+            type: object
+            required: [from, until]
+            properties:
+              from: { type: string, format: date-time }
+              until: { type: string, format: date-time }
         cluster: { type: string }
         case: { type: string }
         through: { description: The last of the revokes that it is about., type: integer, format: int64 }

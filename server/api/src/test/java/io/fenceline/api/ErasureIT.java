@@ -86,7 +86,8 @@ class ErasureIT extends OnOwnNodes {
             "last week's", "none",
             "\"case\":\"B-1\"", "\"case\":\"B-2\"",
             "\"owner\":\"vendor\"", "\"owner\":\"team\"",
-            "\"format\":1", "\"format\":1,\"note\":1")
+            "\"format\":2", "\"format\":2,\"note\":1",
+            "\"format\":2,", "\"format\":1,")
         .forEach((was, edit) -> assertRefused(json, json.replace(was, edit)));
     assertRefused(json, json.replaceFirst(",\\{\"name\":\"vendor\"[^}]*}", ""));
     assertThatThrownBy(
@@ -118,11 +119,60 @@ class ErasureIT extends OnOwnNodes {
       await(owner.state("lake", 0, revoke("p" + i, "later").id(), Leftovers.NONE));
     }
     assertThat(lake("later").state()).isEqualTo(State.ERASED);
-    await(owner.state("lake", 0, revoke("bob", "later").id(), new Leftovers(1, "")));
+    assertThat(lake("B-1").statement().at()).isEqualTo(stated);
+    long last = revoke("bob", "later").id();
+    await(owner.state("lake", 0, last, new Leftovers(1, "")));
     await(owner.state("lake", 0, 1, Leftovers.NONE));
 
-    assertThat(lake("B-1").statement().at()).isEqualTo(stated);
     assertThat(lake("later").state()).isEqualTo(State.EXCEPTIONS);
+    await(owner.state("lake", 0, last, Leftovers.NONE));
+    assertThat(lake("B-1").statement().at()).isEqualTo(stated);
+  }
+
+  @Test
+  void aLaterAdmissionOverrulesAnErasure() {
+    long first = revoke("ann", "B-1").id();
+    long second = revoke("bob", "B-2").id();
+    await(owner.state("lake", 0, second, Leftovers.NONE));
+
+    assertThatThrownBy(() -> await(owner.state("lake", 0, first, new Leftovers(1, ""))))
+        .hasMessageContaining("no exception through " + second);
+    await(owner.state("lake", 0, revoke("cat", "B-3").id(), new Leftovers(1, "")));
+
+    assertThat(lake("B-1").state()).isEqualTo(State.EXCEPTIONS);
+  }
+
+  @Test
+  void aNameThatIsDeclaredAgainStartsAnewButForWhatItOwed() {
+    await(owner.state("lake", 0, revoke("ann", "stated").id(), Leftovers.NONE));
+    Receipt owed = revoke("bob", "owed");
+    await(client.stores().retire("lake"));
+    Awaitility.await().pollDelay(Duration.ofSeconds(1)).until(() -> true);
+    Instant meanwhile = revoke("cat", "meanwhile").accepted().latest();
+    Awaitility.await().pollDelay(Duration.ofSeconds(1)).until(() -> true);
+
+    await(client.stores().declare("lake", "others", DAY));
+
+    assertThat(lake("stated").due()).isEqualTo(lake("meanwhile").due()).isAfter(meanwhile.plus(DAY));
+    assertThat(lake("owed").due()).isEqualTo(owed.accepted().latest().plus(DAY));
+    assertThat(lake(null).due()).isEqualTo(lake("owed").due());
+  }
+
+  @Test
+  void theReportThroughAReceiptIsOfTheEarlierRevokesToo() throws Exception {
+    await(client.stores().declare("vendor", "team", DAY));
+    Receipt first = revoke("ann", "B-1");
+    await(client.stores().retire("vendor"));
+    Awaitility.await().pollDelay(Duration.ofSeconds(1)).until(() -> true);
+    long second = revoke("bob", "B-2").id();
+    revoke("cat", "B-3");
+
+    ErasureReport report =
+        verifier().verifyErasures(await(client.stores().reportFile(null, second, true)));
+
+    assertThat(report.through()).isEqualTo(second);
+    assertThat(report.stores()).extracting(Store::state).containsExactly(State.PENDING, State.RETIRED);
+    assertThat(report.stores().getFirst().due()).isEqualTo(first.accepted().latest().plus(DAY));
   }
 
   @Test
@@ -235,11 +285,11 @@ class ErasureIT extends OnOwnNodes {
           .hasMessageContaining("generation");
     }
     new StatedSweep(team, "lake", () -> Long.MAX_VALUE, _ -> Leftovers.NONE).run();
-    assertThat(
-            verifier()
-                .verifyErasures(await(client.stores().reportFile("B-1", null, true)))
-                .count(State.ERASED))
-        .isOne();
+    String after = new String(await(client.stores().reportFile("B-1", null, true)), UTF_8);
+    ErasureReport proven = verifier().verifyErasures(after.getBytes(UTF_8));
+    assertThat(proven.count(State.ERASED)).isOne();
+    assertThat(proven.describe()).contains("has lost any revoke from");
+    assertRefused(after, after.replaceFirst("\"gaps\":\\[[^]]*],", ""));
     assertThat(verifier().verifyErasures(before).count(State.ERASED)).isOne();
   }
 

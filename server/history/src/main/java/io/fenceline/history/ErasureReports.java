@@ -21,11 +21,13 @@ public final class ErasureReports {
   /** Without a proof. */
   public static ErasureReport of(StoreReport report) {
     return new ErasureReport(
+        report.getNamesGaps() ? ErasureReport.FORMAT : ErasureReport.FORMAT_WITHOUT_GAPS,
         HexFormat.of().toHexDigits(report.getCluster()),
         emptyToNull(report.getCaseReference()),
         report.getThrough(),
         Moment.instant(report.getAtMicros()),
-        report.getStoresList().stream().map(ErasureReports::store).toList());
+        report.getStoresList().stream().map(ErasureReports::store).toList(),
+        Events.gaps(report.getGapsList()));
   }
 
   /** The one that was logged as this event, with this node's signature. */

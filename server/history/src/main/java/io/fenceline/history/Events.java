@@ -3,6 +3,7 @@ package io.fenceline.history;
 import static com.google.common.base.Strings.emptyToNull;
 
 import io.fenceline.protocol.pb.Fenced;
+import io.fenceline.protocol.pb.Gap;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.RegistryChanged;
 import io.fenceline.protocol.pb.Revoked;
@@ -117,11 +118,15 @@ final class Events {
         moment(m.getAt()),
         Base64.getEncoder().encodeToString(m.getContents().toByteArray()),
         m.getTallied(),
-        m.getGapsList().stream()
-            .map(gap ->
-                new Manifest.Gap(
-                    Moment.instant(gap.getFromMicros()), Moment.instant(gap.getUntilMicros())))
-            .toList());
+        gaps(m.getGapsList()));
+  }
+
+  static List<Manifest.Gap> gaps(List<Gap> gaps) {
+    return gaps.stream()
+        .map(gap ->
+            new Manifest.Gap(
+                Moment.instant(gap.getFromMicros()), Moment.instant(gap.getUntilMicros())))
+        .toList();
   }
 
   /** What covers all of a seal's revokes. Of two fences of one component, the later one counts. */

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Declaring stores, recording what their owners state, and reporting it. A store's owner is a
@@ -137,17 +138,21 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
 
   private Future<ErasureQuery.Builder> query(ApiCall call, RequestFields fields) {
     Optional<String> ofCase = fields.caseReference();
-    ErasureQuery.Builder query = ErasureQuery.newBuilder().setCaseReference(ofCase.orElse(""));
-    if (fields.text("receipt").isPresent()) {
-      if (ofCase.isPresent()) {
-        throw INVALID.because("give 'case' or 'receipt', and not both");
-      }
-      return receipts
-          .compact(call, fields.number("receipt", 1, Long.MAX_VALUE))
-          .map(receipt -> query.addRevokes(RevokeFinder.dated(requireRevoke(receipt))));
+    boolean hasEnd = fields.text("receipt").isPresent();
+    if (hasEnd && ofCase.isPresent()) {
+      throw INVALID.because("give 'case' or 'receipt', and not both");
     }
-    var revokes =
-        new RevokeFinder(receipts.history(), ofCase.orElse(null), receipts.history().position());
+    return (hasEnd
+            ? receipts
+                .compact(call, fields.number("receipt", 1, Long.MAX_VALUE))
+                .map(receipt -> requireRevoke(receipt).id())
+            : Future.succeededFuture(receipts.history().position()))
+        .compose(end -> query(call, new RevokeFinder(receipts.history(), ofCase.orElse(null), end)));
+  }
+
+  private Future<ErasureQuery.Builder> query(ApiCall call, RevokeFinder revokes) {
+    Optional<String> ofCase = Optional.ofNullable(revokes.caseReference());
+    ErasureQuery.Builder query = ErasureQuery.newBuilder().setCaseReference(ofCase.orElse(""));
     return call.offload(workers, revokes::last)
         .compose(last -> {
           if (last.isEmpty() && ofCase.isPresent()) {
@@ -178,7 +183,7 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
       ErasureQuery.Builder query, RevokeFinder revokes, DatedRevoke last, Answer now) {
     SortedMap<Long, DatedRevoke> found = new TreeMap<>(Map.of(last.getId(), last));
     now.getErasures().getStoresList().stream()
-        .map(store -> store.getStatement().getThrough())
+        .flatMap(store -> Stream.of(store.getStatement().getThrough(), store.getOwedAfter()))
         .filter(through -> through < last.getId())
         .distinct()
         .forEach(through ->

@@ -36,7 +36,7 @@
  * @typedef {{grants: AffectedGrant[], next?: string, total?: number, exact?: boolean, proof?: object}} AffectedPage
  * @typedef {{name: string, owner: string, state: "erased" | "exceptions" | "pending" | "overdue" | "retired", due?: string,
  *   statement?: {kept: number, exceptions: string, at: string}}} Store
- * @typedef {{through: number, stores: Store[]}} ErasureReport
+ * @typedef {{through: number, stores: Store[], gaps?: object[]}} ErasureReport
  * @typedef {{receipt?: number, text: string}} Remark
  * @typedef {{state: "live" | "held" | "to_be_revoked" | "revoked", granted_again: boolean, caveat?: string,
  *   reasons: Remark[], endings: Remark[]}} GrantStatus

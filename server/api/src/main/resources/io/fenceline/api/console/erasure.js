@@ -52,12 +52,14 @@ export function drawErasure(current, hasRevokes) {
 /** @param {Followed} mine @returns {State} */
 function state({ report, error }) {
   if (!report) return { tone: "bad", text: `Cannot tell: ${error}.` };
-  const { stores, through } = report;
+  const { stores, through, gaps } = report;
   if (!stores.length) return { tone: "faint", text: "No store is declared, so nothing is known of this case's erasure." };
   const [erased, overdue] = ["erased", "overdue"].map((wanted) => stores.filter((store) => store.state === wanted).length);
   return {
-    tone: overdue ? "bad" : erased < stores.length ? "warn" : "faint",
-    text: `By their owners' word, ${count(erased)} of ${counted(stores.length, "store")} erased the whole case, through receipt ${through}. Overdue: ${count(overdue)}.`,
+    tone: overdue ? "bad" : erased < stores.length || gaps ? "warn" : "faint",
+    text: `By their owners' word, ${count(erased)} of ${counted(stores.length, "store")} erased the whole case, through receipt ${through}. Overdue: ${count(overdue)}.${
+      gaps ? " A restore or a recovery may have lost stores, or revokes of this case, and this says nothing of those." : ""
+    }`,
   };
 }
 

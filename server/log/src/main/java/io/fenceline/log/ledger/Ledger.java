@@ -146,7 +146,7 @@ public final class Ledger {
     settings = new Settings(rows);
     time = new LoggedTime(head, settings);
     consents = new ConsentRecords(rows, head);
-    stores = new Stores(rows);
+    stores = new Stores(rows, head);
     recent = new RecentRevokes(retention.recentRevokes(), head.getPosition(), head.getDigest());
     apps = new Apps(rows, stamps);
     costs = new RequestCosts(rows);

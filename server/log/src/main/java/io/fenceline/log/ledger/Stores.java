@@ -7,6 +7,7 @@ import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.DatedRevoke;
 import io.fenceline.protocol.pb.ErasureQuery;
 import io.fenceline.protocol.pb.ErasureStatement;
+import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.StoreReport;
@@ -14,8 +15,8 @@ import io.fenceline.protocol.pb.StoreRequest;
 import io.fenceline.protocol.pb.StoreRow;
 import io.fenceline.protocol.pb.StoreStanding;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -33,11 +34,15 @@ public final class Stores {
   /** Past the resets that the lost history may have had. */
   private static final int GENERATIONS_SKIPPED_BY_RESTORE = 1_000;
 
+  private static final int FIRST_VERSION_OF_ADMISSIONS = 9;
+
   private final Rows rows;
+  private final HeadRow.Builder head;
   private final SortedMap<String, StoreRow> stores = new TreeMap<>();
 
-  Stores(Rows rows) {
+  Stores(Rows rows, HeadRow.Builder head) {
     this.rows = rows;
+    this.head = head;
     rows.scan(Rows.STORE, StoreRow.parser(), row -> stores.put(row.getName(), row));
   }
 
@@ -91,6 +96,9 @@ public final class Stores {
             .setCaseReference(query.getCaseReference())
             .setThrough(revokes.isEmpty() ? 0 : revokes.lastKey())
             .setAtMicros(nowMicros);
+    if (hearsAdmissions()) {
+      report.setNamesGaps(true).addAllGaps(new Gaps(head).forList());
+    }
     String only = query.getStore();
     for (StoreRow row : (only.isEmpty() ? stores : stores.subMap(only, only + '\0')).values()) {
       // Retiring a store must not hide that it never erased what it held.
@@ -113,7 +121,7 @@ public final class Stores {
         .toList();
   }
 
-  private static StoreStanding.Builder standing(
+  private StoreStanding.Builder standing(
       StoreRow row, NavigableMap<Long, Long> revokes, long through) {
     StoreStanding.Builder standing =
         StoreStanding.newBuilder()
@@ -121,21 +129,40 @@ public final class Stores {
             .setOwner(row.getOwner())
             .setEraseWithinSeconds(row.getEraseWithinSeconds())
             .setGeneration(row.getGeneration())
-            .setRetired(row.getRetiredMicros() != 0);
+            .setRetired(row.getRetiredMicros() != 0)
+            .setOwedAfter(row.getOwedAfter());
     if (row.hasLatest()) {
+      // Nothing tells which revokes the copies that it admits are of.
+      boolean overrules = hearsAdmissions() && !isClean(row.getLatest());
       standing.setStatement(
           row.getCleanList().stream()
-              .filter(each -> each.getThrough() >= through)
+              .filter(each -> !overrules && each.getThrough() >= through)
               .findFirst()
               .orElse(row.getLatest()));
     }
-    Map.Entry<Long, Long> oldest = revokes.higherEntry(row.getLatest().getThrough());
-    if (oldest != null) {
-      standing.setDueMicros(
-          Math.max(oldest.getValue(), row.getDeclaredMicros())
-              + SECONDS.toMicros(row.getEraseWithinSeconds()));
-    }
+    long stated = row.getLatest().getThrough();
+    Stream.of(revokes.higherEntry(stated), revokes.higherEntry(Math.max(stated, row.getOwedAfter())))
+        .filter(Objects::nonNull)
+        .mapToLong(revoke -> owedSince(row, revoke.getKey(), revoke.getValue()))
+        .min()
+        .ifPresent(
+            since -> standing.setDueMicros(since + SECONDS.toMicros(row.getEraseWithinSeconds())));
     return standing;
+  }
+
+  /** Retiring a store and declaring it again gains no time for what it had left unstated. */
+  private static long owedSince(StoreRow row, long revoke, long acceptedMicros) {
+    boolean inherited = revoke > row.getOwedAfter() && acceptedMicros <= row.getOwedUntilMicros();
+    return Math.max(
+        Math.max(acceptedMicros, row.getDeclaredMicros()), inherited ? 0 : row.getRenewedMicros());
+  }
+
+  private boolean hearsAdmissions() {
+    return RowsVersion.entries(head) >= FIRST_VERSION_OF_ADMISSIONS;
+  }
+
+  private static boolean isClean(ErasureStatement statement) {
+    return statement.getKept() == 0 && statement.getExceptions().isEmpty();
   }
 
   private StoreRow.Builder declared(StoreRequest request, long nowMicros) throws Rejected {
@@ -149,6 +176,11 @@ public final class Stores {
         earlier == null
             ? StoreRow.newBuilder().setName(request.getName()).setDeclaredMicros(nowMicros)
             : earlier.toBuilder();
+    if (row.getRetiredMicros() != 0 && hearsAdmissions()) {
+      row.setRenewedMicros(nowMicros)
+          .setOwedAfter(Math.max(row.getOwedAfter(), row.getLatest().getThrough()))
+          .setOwedUntilMicros(row.getRetiredMicros());
+    }
     // A statement is its owner's word, of a store that has been in use ever since.
     if (earlier != null
         && (earlier.getRetiredMicros() != 0 || !earlier.getOwner().equals(request.getOwner()))) {
@@ -185,7 +217,7 @@ public final class Stores {
         .setGeneration(row.getGeneration() + generations);
   }
 
-  private static StoreRow.Builder stated(
+  private StoreRow.Builder stated(
       StoreRow.Builder row, StoreRequest request, long nowMicros, long completeThrough)
       throws Rejected {
     ErasureStatement statement = request.getStatement().toBuilder().setAtMicros(nowMicros).build();
@@ -202,13 +234,23 @@ public final class Stores {
               + completeThrough
               + "; begin the sweep once they are complete");
     }
+    long reached = row.getLatest().getThrough();
+    if (hearsAdmissions()
+        && !isClean(statement)
+        && isClean(row.getLatest())
+        && statement.getThrough() < reached) {
+      throw new Rejected(
+          Rejection.Kind.KIND_ENDS_ANOTHER,
+          "nothing was recorded, since the store is stated with no exception through "
+              + reached
+              + "; to take that back, name that position or a later one, or reset the store");
+    }
     String mark = request.getMark();
-    if (statement.getThrough() >= row.getLatest().getThrough()) {
+    if (statement.getThrough() >= reached) {
       row.setLatest(statement).setLatestMark(mark.isEmpty() ? row.getLatestMark() : mark);
     }
     int kept = row.getCleanCount();
-    if (statement.getKept() == 0
-        && statement.getExceptions().isEmpty()
+    if (isClean(statement)
         && (kept == 0 || statement.getThrough() > row.getClean(kept - 1).getThrough())) {
       row.addClean(statement).setCleanMark(mark.isEmpty() ? row.getCleanMark() : mark);
       thin(row, nowMicros);

@@ -183,7 +183,7 @@ class Tables(unittest.TestCase):
         for _ in range(10):
             with self.assertRaises(psycopg.Error), self.database.transaction(LIVE):
                 self.assertRaisesRegex(ValueError, "named cursor", take)
-        self.assertEqual(admin.execute("SELECT count(*) FROM public.jobs").fetchall(), [(5,)])
+        self.assertEqual(len(admin.execute("TABLE public.jobs").fetchall()), 5)
 
     def test_paging_gives_every_live_row(self) -> None:
         page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"

@@ -61,7 +61,12 @@ final class BundleCheck {
       SheetCheck.@Nullable Result sheet) {}
 
   /** Its {@code origins} name the histories in which its parts were signed. */
-  record Report(Verdict verdict, Manifest.Selection selection, long lastRevoke, Set<String> origins, String text) {}
+  record Report(
+      Verdict verdict,
+      Manifest.Selection selection,
+      long lastRevoke,
+      Set<String> origins,
+      String text) {}
 
   @Option(
       names = "--checkpoint",

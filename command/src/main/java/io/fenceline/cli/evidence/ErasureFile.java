@@ -83,7 +83,9 @@ record ErasureFile(String file, boolean verified, ErasureReport erasure, String 
     if (!isOfTheCaseOf(bundle)) {
       throw new VerificationException("it is of another case than the bundle beside it", null);
     }
-    if (!bundle.origins().contains(requireNonNull(erasure.proof()).signed().unverified().origin())) {
+    if (!bundle
+        .origins()
+        .contains(requireNonNull(erasure.proof()).signed().unverified().origin())) {
       throw new VerificationException(
           "a restore or a recovery lies between it and the bundle beside it; export them together",
           null);

@@ -75,7 +75,9 @@ public final class VerifyCommand extends BaseCommand {
     List<Path> reports = new ArrayList<>();
     for (Path file : files) {
       byte[] bytes = EvidenceFiles.start(file);
-      if (EvidenceFiles.isBundle(bytes) || ListFile.isList(bytes) || !ErasureReport.isReport(bytes)) {
+      if (EvidenceFiles.isBundle(bytes)
+          || ListFile.isList(bytes)
+          || !ErasureReport.isReport(bytes)) {
         exit = check(verifier, file, bytes) ? exit : Exit.REFUSED;
       } else {
         reports.add(file);

@@ -153,7 +153,9 @@ class ErasureIT extends OnOwnNodes {
 
     await(client.stores().declare("lake", "others", DAY));
 
-    assertThat(lake("stated").due()).isEqualTo(lake("meanwhile").due()).isAfter(meanwhile.plus(DAY));
+    assertThat(lake("stated").due())
+        .isEqualTo(lake("meanwhile").due())
+        .isAfter(meanwhile.plus(DAY));
     assertThat(lake("owed").due()).isEqualTo(owed.accepted().latest().plus(DAY));
     assertThat(lake(null).due()).isEqualTo(lake("owed").due());
   }
@@ -171,7 +173,9 @@ class ErasureIT extends OnOwnNodes {
         verifier().verifyErasures(await(client.stores().reportFile(null, second, true)));
 
     assertThat(report.through()).isEqualTo(second);
-    assertThat(report.stores()).extracting(Store::state).containsExactly(State.PENDING, State.RETIRED);
+    assertThat(report.stores())
+        .extracting(Store::state)
+        .containsExactly(State.PENDING, State.RETIRED);
     assertThat(report.stores().getFirst().due()).isEqualTo(first.accepted().latest().plus(DAY));
   }
 

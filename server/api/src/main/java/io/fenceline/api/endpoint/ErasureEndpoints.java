@@ -147,7 +147,8 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
                 .compact(call, fields.number("receipt", 1, Long.MAX_VALUE))
                 .map(receipt -> requireRevoke(receipt).id())
             : Future.succeededFuture(receipts.history().position()))
-        .compose(end -> query(call, new RevokeFinder(receipts.history(), ofCase.orElse(null), end)));
+        .compose(
+            end -> query(call, new RevokeFinder(receipts.history(), ofCase.orElse(null), end)));
   }
 
   private Future<ErasureQuery.Builder> query(ApiCall call, RevokeFinder revokes) {

@@ -141,7 +141,8 @@ public final class Stores {
               .orElse(row.getLatest()));
     }
     long stated = row.getLatest().getThrough();
-    Stream.of(revokes.higherEntry(stated), revokes.higherEntry(Math.max(stated, row.getOwedAfter())))
+    Stream.of(
+            revokes.higherEntry(stated), revokes.higherEntry(Math.max(stated, row.getOwedAfter())))
         .filter(Objects::nonNull)
         .mapToLong(revoke -> owedSince(row, revoke.getKey(), revoke.getValue()))
         .min()

@@ -3,6 +3,7 @@ package io.fenceline.history;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Recovery;
 import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +16,31 @@ import org.jspecify.annotations.Nullable;
  * @param through no other position up to here exists. A restore's jump can take it far ahead.
  */
 public record Changes(List<Entry> entries, long through) {
+  /** One read ends with the chunk that takes it past this, as {@link Entry#bytes} counts. */
+  private static final int MOST_BYTES = 1 << 20;
+
   /**
    * One position.
    *
    * @param apps if it names a patient and no app: those whose grants it touched, in canonical form
    */
   public record Entry(Revoke revoke, List<String> apps) {
+    private static final int BYTES_BESIDE_TEXTS = 400;
+
+    /** A text's own object, and its places in a reader's lists and index. */
+    private static final int BYTES_BESIDE_A_NAME = 160;
+
+    /** The most that it takes of the heap, where a character can take two bytes. */
+    public long bytes() {
+      Target target = revoke.target();
+      long characters = target.patient().length();
+      characters += target.app().length() + target.scope().length();
+      for (String app : apps) {
+        characters += app.length();
+      }
+      return BYTES_BESIDE_TEXTS + (long) BYTES_BESIDE_A_NAME * apps.size() + 2 * characters;
+    }
+
     /** Whether it may have touched apps that an earlier release did not record. */
     public boolean lacksApps() {
       boolean touchedAny =
@@ -75,18 +95,20 @@ public record Changes(List<Entry> entries, long through) {
     List<Entry> entries = new ArrayList<>();
     long end = Math.min(through, view.head.position());
     long done = after;
+    long bytes = 0;
     try {
-      while (done < end) {
+      while (done < end && bytes < MOST_BYTES) {
         long next = done + 1;
         Chunk chunk =
             view.recent
                 .chunks
                 .ceiling(next)
                 .filter(cached -> cached.first() <= next)
-                .orElseGet(() -> view.chunkFrom(next));
+                .orElseGet(() -> view.chunkWithAppsFrom(next));
         done = Math.max(done, chunk.first() - 1);
         for (; done < Math.min(end, chunk.last()); done++) {
           entries.add(new Entry(chunk.revoke(done + 1), chunk.appsOf(done + 1)));
+          bytes += entries.getLast().bytes();
         }
       }
     } catch (HistoryException e) {

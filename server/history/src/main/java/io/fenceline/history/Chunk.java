@@ -9,7 +9,9 @@ import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Consecutive revokes of one request, which have consecutive leaves.
@@ -23,6 +25,7 @@ record Chunk(long firstLeaf, List<Revoke> revokes, List<List<String>> apps) {
   /** In place of the code of an action, where something follows it. */
   private static final int NO_ACTION = 0;
 
+  /** Leaves out the apps, which only the stream needs and which can take tens of megabytes. */
   static Chunk unpack(long last, Unpacker in, ClusterIdentity founding) {
     long firstLeaf = last + in.number();
     String requester = in.text();
@@ -58,8 +61,20 @@ record Chunk(long firstLeaf, List<Revoke> revokes, List<List<String>> apps) {
               action == null ? null : new HoldStep(action, in.integer(), in.number(), reason),
               founding.recovery()));
     }
+    return new Chunk(firstLeaf, revokes, List.of());
+  }
+
+  /** A name that several revokes share is kept once. */
+  static Chunk unpackWithApps(long last, Unpacker in, ClusterIdentity founding) {
+    Chunk bare = unpack(last, in, founding);
+    if (in.isAtEnd()) {
+      return bare;
+    }
+    Map<String, String> names = new HashMap<>();
     return new Chunk(
-        firstLeaf, revokes, in.isAtEnd() ? List.of() : in.list(() -> in.list(in::text)));
+        bare.firstLeaf,
+        bare.revokes,
+        in.list(() -> in.list(() -> names.computeIfAbsent(in.text(), name -> name))));
   }
 
   byte[] pack() {

@@ -54,9 +54,20 @@ final class HistoryView implements AutoCloseable {
   /** The first stored chunk that reaches a position, which must be within the head. */
   Chunk chunkFrom(long position) {
     Era era = head.eraOfPosition(position);
-    Key key = Key.of(era.number(), Key.Kind.REVOKES, position);
-    Cursor.Entry entry = records.ceiling(key).orElseThrow(() -> RecordLookup.lacks(key));
+    Cursor.Entry entry = storedChunk(era, position);
     return Chunk.unpack(entry.number, entry.unpacker(), era.founding());
+  }
+
+  /** The same, with the apps that its revokes touched. */
+  Chunk chunkWithAppsFrom(long position) {
+    Era era = head.eraOfPosition(position);
+    Cursor.Entry entry = storedChunk(era, position);
+    return Chunk.unpackWithApps(entry.number, entry.unpacker(), era.founding());
+  }
+
+  private Cursor.Entry storedChunk(Era era, long position) {
+    Key key = Key.of(era.number(), Key.Kind.REVOKES, position);
+    return records.ceiling(key).orElseThrow(() -> RecordLookup.lacks(key));
   }
 
   /** The seal of a revoke that exists, unless it is still open. */

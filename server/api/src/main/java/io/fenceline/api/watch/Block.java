@@ -15,10 +15,14 @@ import java.util.TreeMap;
 
 /**
  * Up to {@link #POSITIONS} positions, decoded once for all readers and sorted by app. An app's
- * reader thus pays for its own events, and for one look into each block.
+ * reader thus pays for its own events, and for one look into each block. A block ends early once it
+ * has {@link #FULL_BYTES}, since one position can name 10,000 apps.
  */
 final class Block {
   static final int POSITIONS = 1_024;
+
+  /** Usual positions take less than half of this. */
+  static final int FULL_BYTES = 1 << 20;
 
   /** It holds the positions after this one. */
   final long after;
@@ -30,6 +34,7 @@ final class Block {
   private final ListMultimap<String, Entry> byApp = ArrayListMultimap.create();
 
   private long through;
+  private long bytes;
 
   Block(long after) {
     this.after = after;
@@ -42,9 +47,18 @@ final class Block {
     return position / POSITIONS;
   }
 
-  /** Reads on unless it reaches past {@code done}, and returns how far it does. */
+  /** Whether it holds the position after this one, or has room to read on to it. */
+  boolean canReachPast(long done) {
+    return after <= done && (done < through || bytes < FULL_BYTES);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Reads on unless it reaches past {@code done}, or is full. Returns how far it reaches. */
   long reachPast(long done, History history) {
-    while (through <= done) {
+    while (through <= done && bytes < FULL_BYTES) {
       Changes more = history.changes(through, last);
       if (more.through() == through) {
         throw new IllegalStateException("the history ends before a position that it had");
@@ -78,6 +92,7 @@ final class Block {
 
   private void add(Entry entry) {
     all.add(entry);
+    bytes += entry.bytes();
     String app = entry.revoke().target().app();
     if (!app.isEmpty() || Audience.concernsAll(entry)) {
       byApp.put(Texts.canonical(app), entry);

@@ -22,6 +22,12 @@ public final class Pager {
   /** Bounds one reader's turn, however few of the events are its own. */
   private static final int MAX_BLOCKS = 32;
 
+  /** So does this, for what is decoded in that turn. */
+  private static final long MAX_DECODED_BYTES = (long) MAX_BLOCKS * Block.FULL_BYTES;
+
+  /** The blocks that are kept take no more. Each counts as a full one at least. */
+  private static final long KEPT_BYTES = (POSITIONS_KEPT / Block.POSITIONS + 4L) * Block.FULL_BYTES;
+
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
   /** An event's JSON without its names. */
@@ -38,7 +44,9 @@ public final class Pager {
   private final Cache<Long, Block> blocks =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
-          .maximumSize(POSITIONS_KEPT / Block.POSITIONS + 4)
+          .maximumWeight(KEPT_BYTES)
+          .<Long, Block>weigher(
+              (_, block) -> Math.clamp(block.bytes(), Block.FULL_BYTES, Integer.MAX_VALUE))
           .expireAfterAccess(Duration.ofSeconds(10))
           .build();
 
@@ -73,11 +81,7 @@ public final class Pager {
   private Block blockAfter(long done) {
     Block block = blocks.getIfPresent(Block.numberAfter(done));
     // A block starts where it is first needed, since what comes before may be lost or far away.
-    if (block == null || block.after > done) {
-      block = new Block(done);
-      blocks.put(Block.numberAfter(done), block);
-    }
-    return block;
+    return block != null && block.canReachPast(done) ? block : new Block(done);
   }
 
   /** One page, as it fills. */
@@ -88,6 +92,7 @@ public final class Pager {
     private final Audience audience;
     private int receiptsLeft;
     private long bytesLeft = MAX_REPLY_BYTES;
+    private long decodedBytes;
 
     Filling(Audience audience, int limit, Cursor from) {
       this.audience = audience;
@@ -99,7 +104,9 @@ public final class Pager {
     void fillThrough(long end) {
       long start = done;
       try {
-        for (int i = 0; i < MAX_BLOCKS && done < end && hasRoom(); i++) {
+        for (int i = 0;
+            i < MAX_BLOCKS && done < end && hasRoom() && decodedBytes < MAX_DECODED_BYTES;
+            i++) {
           take(blockAfter(done), end);
         }
       } catch (HistoryException e) {
@@ -111,7 +118,7 @@ public final class Pager {
     }
 
     private void take(Block block, long end) {
-      long through = Math.min(end, block.reachPast(done, history));
+      long through = Math.clamp(readOn(block), done, end);
       for (Entry entry : block.entriesFor(audience.apps(), done)) {
         if (entry.revoke().id() > through) {
           break;
@@ -127,6 +134,15 @@ public final class Pager {
         awaited = done;
       }
       done = through;
+    }
+
+    /** The cache weighs a block only as it is put there. */
+    private long readOn(Block block) {
+      long before = block.bytes();
+      long through = block.reachPast(done, history);
+      decodedBytes += block.bytes() - before;
+      blocks.put(Block.numberAfter(done), block);
+      return through;
     }
 
     private boolean hasRoom() {

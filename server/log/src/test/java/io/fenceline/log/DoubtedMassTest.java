@@ -61,6 +61,36 @@ class DoubtedMassTest extends OnOneNode {
         .allMatch(CellValues::isHeld);
   }
 
+  /** The app of the mass is revoked, and so many live ends come after it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5_000})
+  void endsOfEndedGrantsHoldUpNoAnnouncement(int live) throws IOException {
+    grantMass(200_000);
+    if (live > 0) {
+      GrantRequest.Builder request = GrantRequest.newBuilder();
+      IntStream.range(0, live)
+          .mapToObj(each -> OneNode.target("p" + each, "live", "s"))
+          .forEach(
+              each -> request.addItemsBuilder().setTarget(each).setEndsMicros(5 * HOUR_MICROS));
+      node.ask(Request.newBuilder().setGrant(request).build());
+    }
+    node.revoke(OneNode.target("", "a", ""));
+
+    node.wallErrorMicros = 10 * HOUR_MICROS;
+
+    assertThat(node.entriesUntilFed(5 * HOUR_MICROS)).as("entries before a renewal").isLessThan(4);
+    assertThat(IntStream.range(200_000, 200_000 + live).map(node.ledger.cells()::get).boxed())
+        .filteredOn(CellValues::isHeld)
+        .hasSize(live);
+    node.pass(5_000);
+    assertThat(node.ledger.holds().count()).isEqualTo(live);
+    assertThat(node.ledger.doubtedEnds().count()).isEqualTo(live);
+    node.wallErrorMicros = 0;
+    node.pass(5_000);
+    assertNothingIsHeld();
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void eachEndGetsOneHoldWhichIsClosedByTheTrueTime(boolean hadCome) {

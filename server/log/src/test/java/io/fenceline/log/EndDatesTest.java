@@ -616,6 +616,34 @@ class EndDatesTest extends OnOneNode {
         .isGreaterThan(500_000);
   }
 
+  /** The app of the mass is revoked, so only every so many of the ends have a live grant. */
+  @ParameterizedTest
+  @ValueSource(ints = {200_000, 30_000, 1_000, 101})
+  void endsOfEndedGrantsHoldUpNoAnnouncement(int liveEvery) throws IOException {
+    for (int first = 0; first < 200_000; first += 5_000) {
+      var request = GrantRequest.newBuilder();
+      for (int i = first; i < first + 5_000; i++) {
+        boolean live = (i + 1) % liveEvery == 0;
+        request.addItems(item(OneNode.target("p" + i, live ? "live" : "ended", "s"), 0, 1_000));
+      }
+      node.ask(Request.newBuilder().setGrant(request).build());
+    }
+    OneNode.Agent agent = subscribed();
+    node.revoke(OneNode.target("", "ended", ""));
+    passUntil(999);
+
+    assertThat(node.entriesUntilFed(1_000_000)).as("entries before a renewal").isLessThan(4);
+
+    node.pass(10);
+    assertThat(cellsAt(agent, node.ledger.position()).keySet())
+        .filteredOn(cell -> cell >= 0)
+        .hasSize(200_000 / liveEvery);
+    node.pass(5_000);
+    assertThat(node.ledger.endDates().nextMicros()).isEqualTo(Long.MAX_VALUE);
+    assertThat(revoked()).hasSize(1 + 200_000 / liveEvery).doesNotHaveDuplicates();
+    assertHasTheLedgersCells(agent);
+  }
+
   @Test
   void aMassIsAnnouncedWithFewRevokesAndAHostThatLagsKeepsItsPlace() throws IOException {
     node.close();

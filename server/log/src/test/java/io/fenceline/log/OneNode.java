@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.TicketTags;
@@ -19,6 +20,7 @@ import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -191,6 +193,19 @@ final class OneNode implements ReplicatedLog, Clock {
         applyNext();
       }
     }
+  }
+
+  /** Passes time until hosts know of every end up to then, and counts the entries of ends. */
+  int entriesUntilFed(long micros) throws InvalidProtocolBufferException {
+    int first = entries.size();
+    while (ledger.endDates().fedBeforeMicros() <= micros) {
+      pass(1);
+    }
+    int count = 0;
+    for (Replica.Entry entry : entries.subList(first, entries.size())) {
+      count += LogEntry.parseFrom(entry.data().duplicate().rewind()).hasExpiry() ? 1 : 0;
+    }
+    return count;
   }
 
   /** Moves the clock while the node does not run. */

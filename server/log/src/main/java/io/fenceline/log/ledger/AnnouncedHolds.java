@@ -78,6 +78,15 @@ final class AnnouncedHolds {
    * carries a change only with one.
    */
   void announce(int most, End below) {
+    advance(most, below, true);
+  }
+
+  /** Moves the mark up to the next end of a live grant, which changes no cell. */
+  void passEnded(int most, End below) {
+    advance(most, below, false);
+  }
+
+  private void advance(int most, End below, boolean holdFollows) {
     if (!mark().isBefore(below)) {
       return;
     }
@@ -86,7 +95,7 @@ final class AnnouncedHolds {
     List<End> ends = stored.between(mark(), below, room + 1);
     End reached = below;
     for (End end : ends) {
-      if (!end.hasRow() || room-- == 0) {
+      if (!end.hasRow() || room-- == 0 || (!holdFollows && end.isLive(epochs))) {
         reached = end;
         break;
       }

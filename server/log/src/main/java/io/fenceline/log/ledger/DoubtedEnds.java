@@ -103,14 +103,25 @@ public final class DoubtedEnds {
     boolean gently = announced.exist() && expiry.getGently();
     int most = urgent ? URGENT_BATCH : gently ? GENTLE_BATCH : BATCH;
     boolean announces = urgent || announced.exist();
-    hold(
-        bearable(ends.due(below, most)),
-        expiry.getOrdered(),
+    IntConsumer carry =
         item -> {
           if (announces && item < CARRIERS) {
             announced.announce(ANNOUNCED_BY_EACH, below);
           }
-        });
+        };
+    long position = head.getPosition();
+    hold(bearable(ends.due(below, most)), expiry.getOrdered(), carry);
+    if (head.getPosition() == position
+        && (urgent || announced.exist())
+        && RowsVersion.entries(head) >= EndDates.FIRST_OVERTAKING_VERSION) {
+      // Those grants had all ended, so the first live ones are held out of turn, and carry the
+      // rest.
+      announced.passEnded(CARRIERS * ANNOUNCED_BY_EACH, below);
+      hold(
+          bearable(ends.dueFrom(announced.mark(), below, URGENT_BATCH)),
+          expiry.getOrdered(),
+          carry);
+    }
   }
 
   private boolean hasMeasuredTime() {

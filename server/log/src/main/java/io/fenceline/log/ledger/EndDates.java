@@ -58,6 +58,9 @@ public final class EndDates {
   /** From here on, moves are remembered, and an end that is in doubt can be extended. */
   private static final int FIRST_WARY_VERSION = 6;
 
+  /** From here on, an announcement does not wait for the ends of ended grants to be dropped. */
+  static final int FIRST_OVERTAKING_VERSION = 9;
+
   public static final Rejection STILL_ENDING =
       Requests.rejection(
           Rejection.Kind.KIND_OVERLOADED, "a grant has ended, and its revoke is still being made");
@@ -256,9 +259,31 @@ public final class EndDates {
       int batch = expiry.getGently() && hasAnnounced() ? GENTLE_BATCH : BATCH;
       int most = inRounds && hasAnnounced() && canAnnounce(below, BATCH) ? CARRIERS : batch;
       revoke(takeBatch(below, most), expiry.getOrdered(), below);
-      for (int round = 1; inRounds && round < ANNOUNCING_ROUNDS && canAnnounce(below, 1); round++) {
-        revoke(takeBatch(below, CARRIERS), expiry.getOrdered(), below);
+      for (int round = 1; inRounds && round < ANNOUNCING_ROUNDS; round++) {
+        if (canAnnounce(below, 1)) {
+          revoke(takeBatch(below, CARRIERS), expiry.getOrdered(), below);
+        } else if (RowsVersion.entries(epochs.head()) >= FIRST_OVERTAKING_VERSION) {
+          overtake(below, expiry.getOrdered());
+        }
       }
+    }
+  }
+
+  /**
+   * The earliest ends may all be of grants that have ended already, and so carry nothing. The first
+   * live ones that wait for their announcement are then revoked out of turn, and carry the rest.
+   */
+  private void overtake(End below, Moment ordered) {
+    if (!hasAnnounced()) {
+      return;
+    }
+    announce(below, false);
+    List<End> next = stored.between(announcedBelow(), below, CARRIERS);
+    if (!next.isEmpty() && isLive(next.getFirst()) && next.stream().allMatch(End::hasRow)) {
+      List<Ending> carriers = fitting(next);
+      // Only the ends in memory show this entry's deletes, so nothing may read these again.
+      setAnnouncedBelow(next.get(carriers.size() - 1).next());
+      revoke(carriers, ordered, below);
     }
   }
 
@@ -287,6 +312,11 @@ public final class EndDates {
   /** The earliest ends before that place, of which there must be one. They stay stored. */
   List<Ending> due(End below, int most) {
     return takeBatch(below, most);
+  }
+
+  /** The ends from one place to another, if there are any. They stay stored. */
+  List<Ending> dueFrom(End from, End below, int most) {
+    return fitting(stored.between(from, below, most));
   }
 
   void drop(Ending ending) {
@@ -386,7 +416,10 @@ public final class EndDates {
    * The first ends before that place, and no more than one request could bear. There must be one.
    */
   private List<Ending> takeBatch(End below, int most) {
-    List<End> ends = stored.first(below, most);
+    return fitting(stored.first(below, most));
+  }
+
+  private List<Ending> fitting(List<End> ends) {
     List<Ending> fitting = new ArrayList<>();
     int bytes = 0;
     for (End end : ends) {

@@ -21,7 +21,7 @@ interface Call {
   /** What it keeps in memory to send. Any thread may ask. */
   int bodyBytes();
 
-  /** Whether it goes ahead of other calls that wait for room at a node. */
+  /** Whether it is a revoke that has yet to be accepted, which has a queue and a window apart. */
   default boolean isUrgent() {
     return false;
   }

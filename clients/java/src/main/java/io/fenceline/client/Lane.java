@@ -30,6 +30,9 @@ final class Lane {
   /** After sending this many, the loop reads its sockets before it sends more. */
   private static final int BURST = 64;
 
+  /** Revokes go first, and leave this much of a burst to the other kinds. */
+  private static final int BURST_OF_OTHERS = 16;
+
   /**
    * A lane's limits.
    *
@@ -54,9 +57,6 @@ final class Lane {
 
     /** The attempt that is relied on; null while the call is queued or backing off. */
     @Nullable NodeLink current;
-
-    /** As of when it was queued, since a queue's order must not change under it. */
-    boolean urgent;
 
     /** Its deadline once it is accepted, which is never the earlier. */
     long receiptByNanos;
@@ -83,7 +83,11 @@ final class Lane {
 
   private final AtomicLong openBytes = new AtomicLong();
 
-  private final Map<Route, Queue<Open>> queues = new HashMap<>();
+  /** Revokes that are not yet accepted. They have a window of their own at each node. */
+  private final Map<Route, Queue<Open>> revokes = new HashMap<>();
+
+  /** So do grants, lookups and the like, and a revoke that waits for room holds up none of them. */
+  private final Map<Route, Queue<Open>> others = new HashMap<>();
 
   /** Waits for receipts. They go last, but a window that stays full must not keep them back. */
   private final Map<Route, Queue<Open>> waits = new HashMap<>();
@@ -128,7 +132,7 @@ final class Lane {
   }
 
   void submit(Call call, Route route) {
-    // Revokes go first, so in an overload the others pile up, and must not shut them out.
+    // In an overload the others pile up, and must not shut revokes out.
     long times = call.isUrgent() ? 2 : 1;
     if (open.size() >= times * limits.capacity()
         || openBytes.get() >= times * limits.capacityBytes()) {
@@ -158,7 +162,19 @@ final class Lane {
 
   /** Whether more than a window's worth of calls waits to be sent, as in an outage. */
   boolean isBackedUp() {
-    return queues.values().stream().mapToInt(Queue::size).sum() > limits.window();
+    return waitingForRoom() > limits.window();
+  }
+
+  private int waitingForRoom() {
+    return sizeOf(revokes) + sizeOf(others);
+  }
+
+  private static int sizeOf(Map<Route, Queue<Open>> byRoute) {
+    int size = 0;
+    for (Queue<Open> queue : byRoute.values()) {
+      size += queue.size();
+    }
+    return size;
   }
 
   boolean isClosed() {
@@ -238,7 +254,7 @@ final class Lane {
       }
     }
     // While no node answers, only a queue's head is looked at, and that may always be a live call.
-    for (Map<Route, Queue<Open>> each : List.of(queues, waits)) {
+    for (Map<Route, Queue<Open>> each : List.of(revokes, others, waits)) {
       each.values().forEach(queue -> queue.removeIf(entry -> entry.call.finished()));
       each.values().removeIf(Queue::isEmpty);
     }
@@ -314,18 +330,16 @@ final class Lane {
     return true;
   }
 
-  /** Revokes not yet accepted go first, and then the oldest call, however often it has moved. */
+  /** Of each kind, the oldest call goes first, however often it has moved. */
   private void enqueue(Open entry) {
-    entry.urgent = entry.call.isUrgent();
     entry.current = null;
-    (entry.call.onlyWaits() ? waits : queues)
-        .computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byPriority))
+    (entry.call.onlyWaits() ? waits : entry.call.isUrgent() ? revokes : others)
+        .computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byAge))
         .add(entry);
   }
 
-  private static int byPriority(Open one, Open other) {
-    int byUrgency = Boolean.compare(other.urgent, one.urgent);
-    return byUrgency != 0 ? byUrgency : Long.signum(one.deadlineNanos - other.deadlineNanos);
+  private static int byAge(Open one, Open other) {
+    return Long.signum(one.deadlineNanos - other.deadlineNanos);
   }
 
   /** Sends what is queued, as far as the nodes' windows and one burst allow. */
@@ -333,8 +347,10 @@ final class Lane {
     if (pumpDue || closed) {
       return;
     }
-    int left = sendFrom(queues, limits.window(), BURST);
-    if (sendFrom(waits, Integer.MAX_VALUE, left) == 0) {
+    int kept = Math.min(BURST_OF_OTHERS, sizeOf(others));
+    int leftByRevokes = sendFrom(revokes, limits.window(), BURST - kept);
+    int left = sendFrom(others, limits.window(), leftByRevokes + kept);
+    if (sendFrom(waits, Integer.MAX_VALUE, left) == 0 || leftByRevokes == 0) {
       pumpSoon();
     }
   }
@@ -421,10 +437,8 @@ final class Lane {
 
   /** A node's window has room again. */
   private void answered() {
-    for (Queue<Open> queue : queues.values()) {
-      if (!queue.isEmpty()) {
-        pumpSoon();
-      }
+    if (waitingForRoom() > 0) {
+      pumpSoon();
     }
   }
 

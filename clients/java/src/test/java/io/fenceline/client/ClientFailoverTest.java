@@ -381,7 +381,7 @@ class ClientFailoverTest {
   }
 
   @Test
-  void aRevokeThatWaitsForItsWindowStillGoesAheadOfOlderCalls() {
+  void aRevokeThatWaitsForItsWindowHoldsUpNoOtherKindAndTakesItsOwnNextPlace() {
     IntStream.range(0, WINDOW + 1).forEach(unused -> submit());
     time.pass(1);
     var query = n2.last();
@@ -390,14 +390,13 @@ class ClientFailoverTest {
     time.pass(1);
     query.answer(7);
     time.pass(5);
-    assertThat(n2.requests).hasSize(2 * WINDOW);
+    assertThat(n2.requests).hasSize(2 * WINDOW + 1);
+    assertThat(n2.last().exchange).isEqualTo(query.exchange);
 
-    n2.last().line(accepted(41));
+    n2.requests.get(2 * WINDOW - 1).line(accepted(41));
     time.pass(5);
     assertThat(n2.requests).hasSize(2 * WINDOW + 2);
-    assertThat(n2.requests.get(2 * WINDOW).exchange.headers())
-        .containsKey(ApiProtocol.IDEMPOTENCY_KEY);
-    assertThat(n2.last().exchange).isEqualTo(query.exchange);
+    assertThat(n2.last().exchange.headers()).containsKey(ApiProtocol.IDEMPOTENCY_KEY);
   }
 
   @Test

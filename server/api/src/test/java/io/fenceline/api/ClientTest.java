@@ -16,7 +16,6 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
@@ -163,7 +162,6 @@ class ClientTest {
   }
 
   @Test
-  @KnownBug(name = "storm-holds-up-new-grants", failsWith = "a grant behind a backlog of revokes")
   void aGrantReachesALogThatIsBehindWithRevokes() throws Exception {
     FencelineClient client = cluster.client(profile);
     var revocations =

@@ -14,6 +14,7 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Problems;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Targets;
 import io.fenceline.log.LogNode;
@@ -141,26 +142,34 @@ class RefusalTest extends OnHeldNode {
   }
 
   @Test
-  void queuingRevokesLeaveATokenASixteenthOfItsGrantsAndQueries() throws Exception {
-    queueRevokes(1_501);
-    var _ = Stream.generate(() -> http.sendAsync("POST", "/v1/grants", GRANT)).limit(64).toList();
-    var _ = Stream.generate(() -> http.sendAsync("POST", "/v1/searches", "{}")).limit(4).toList();
-    await().until(() -> node.service().held.size() == 1_501 + 64 + 4);
+  void queuingRevokesLeaveATokenItsWholeShareOfGrantsAndQueries() throws Exception {
+    int revokes = RequestKind.REVOKE.maxOpen;
+    int others = RequestKind.GRANT.maxOpen + RequestKind.QUERY.maxOpen;
+    queueRevokes(revokes);
+    for (int left = RequestKind.GRANT.maxOpen; left > 0; left -= 512) {
+      FencelineClient client = cluster.client(cluster.files.profile());
+      IntStream.range(0, 512).forEach(_ -> client.grant(Grant.of("p", "a", "s")).isDone());
+    }
+    var _ =
+        Stream.generate(() -> http.sendAsync("POST", "/v1/searches", "{}"))
+            .limit(RequestKind.QUERY.maxOpen)
+            .toList();
+    await().until(() -> node.service().held.size() == revokes + others);
 
     for (Http.Response refused :
-        List.of(http.post("/v1/grants", GRANT), http.post("/v1/searches", "{}"))) {
+        List.of(
+            http.post("/v1/grants", GRANT),
+            http.post("/v1/searches", "{}"),
+            http.post("/v1/revokes", GRANT))) {
       assertThat(refused.status()).isEqualTo(429);
       assertThat(refused.header("retry-after")).isEqualTo("1");
+      assertThat(refused.json().get("retry_after_millis").asInt()).isPositive();
     }
     assertThat(http.get("/v1/status").status()).isEqualTo(200);
 
     Token other = cluster.files.issueToken("portal", Set.of(Role.GRANT));
     var _ = http.as(other.text()).sendAsync("POST", "/v1/grants", GRANT);
-    await().until(() -> node.service().held.size() == 1_501 + 65 + 4);
-
-    queueRevokes(RequestKind.REVOKE.maxOpen + 65 + 4);
-    assertThat(http.post("/v1/revokes", GRANT).json().get("retry_after_millis").asInt())
-        .isPositive();
+    await().until(() -> node.service().held.size() == revokes + others + 1);
   }
 
   @Test

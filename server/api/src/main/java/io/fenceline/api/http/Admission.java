@@ -12,15 +12,6 @@ import java.util.Map;
  * over all event loops, and turns the excess away at once.
  */
 public final class Admission {
-  /**
-   * More than an ordinary burst, which is gone in tens of milliseconds, and less than the 2,048
-   * that one Java client has open when the log cannot keep up.
-   */
-  private static final int QUEUING_REVOKES = 1_500;
-
-  /** While revokes queue, a token keeps one part in so many of the kinds that yield to them. */
-  private static final int PARTS = 16;
-
   private final Map<RequestKind, Shares> open = new EnumMap<>(RequestKind.class);
 
   /** In bytes. */
@@ -48,9 +39,8 @@ public final class Admission {
 
   /** Takes so many permits, or throws a refusal with a retry hint. */
   void enter(Shares.Account permits, RequestKind kind, int count) {
-    if (kind.yieldsToRevokes
-        && permits.held() >= Math.ceilDiv(kind.maxOpen, PARTS)
-        && areRevokesQueuingAgainst(kind)) {
+    boolean heavy = kind == RequestKind.GRANT_BATCH || kind == RequestKind.LIST;
+    if (heavy && permits.held() > 0 && areBatchesOfRevokesQueuing()) {
       throw OVERLOADED.retryAfter(kind.retryMillis, "revokes are queuing, and they go first");
     }
     if (count > 0 && !permits.tryTake(count)) {
@@ -65,13 +55,8 @@ public final class Admission {
     return requireNonNull(open.get(kind)).used();
   }
 
-  /**
-   * A bulk revoke may go on for minutes, and nobody waits for any one part of it. So only batches
-   * yield to it.
-   */
-  private boolean areRevokesQueuingAgainst(RequestKind kind) {
-    return open(RequestKind.REVOKE) > QUEUING_REVOKES
-        || (kind.isBatch()
-            && open(RequestKind.REVOKE_BATCH) > RequestKind.REVOKE_BATCH.maxOpen / 2);
+  /** Those need the node's memory and its other threads, as the heavy kinds do, and come first. */
+  private boolean areBatchesOfRevokesQueuing() {
+    return open(RequestKind.REVOKE_BATCH) > RequestKind.REVOKE_BATCH.maxOpen / 2;
   }
 }

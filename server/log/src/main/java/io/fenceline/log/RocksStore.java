@@ -119,12 +119,25 @@ final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public List<Put> range(byte[] from, byte[] to, int most) {
+    return read(from, to, most, Long.MAX_VALUE);
+  }
+
+  @Override
+  public List<Put> page(byte[] from, byte[] to, int most, int mostBytes) {
+    return read(from, to, most, mostBytes);
+  }
+
+  private List<Put> read(byte[] from, byte[] to, int most, long mostBytes) {
     List<Put> found = new ArrayList<>();
+    long bytes = 0;
     try (Slice end = new Slice(to);
         ReadOptions bounded = new ReadOptions().setFillCache(false).setIterateUpperBound(end);
         RocksIterator rows = db.newIterator(bounded)) {
-      for (rows.seek(from); rows.isValid() && found.size() < most; rows.next()) {
+      for (rows.seek(from);
+          rows.isValid() && found.size() < most && bytes < mostBytes;
+          rows.next()) {
         found.add(new Put(rows.key(), rows.value()));
+        bytes += found.getLast().value().length;
       }
       rows.status();
     } catch (RocksDBException e) {

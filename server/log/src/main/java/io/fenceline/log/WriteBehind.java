@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import io.fenceline.log.ledger.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -103,20 +105,38 @@ final class WriteBehind implements Store, AutoCloseable {
 
   @Override
   public List<Put> range(byte[] from, byte[] to, int most) {
-    // The map comes first, as a row leaves it only after the store has it.
-    Map<byte[], RowChange> found = new TreeMap<>(Arrays::compareUnsigned);
-    for (RowChange change : unwritten.values()) {
-      if (Arrays.compareUnsigned(change.key(), from) >= 0
-          && Arrays.compareUnsigned(change.key(), to) < 0) {
-        found.put(change.key(), change);
-      }
-    }
+    NavigableMap<byte[], RowChange> found = unwrittenBetween(from, to);
     if (found.isEmpty()) {
       return store.range(from, to, most);
     }
     int deleted = Iterables.size(Iterables.filter(found.values(), Delete.class));
     store.range(from, to, most + deleted).forEach(put -> found.putIfAbsent(put.key(), put));
     return FluentIterable.from(found.values()).filter(Put.class).limit(most).toList();
+  }
+
+  @Override
+  public List<Put> page(byte[] from, byte[] to, int most, int mostBytes) {
+    NavigableMap<byte[], RowChange> found = unwrittenBetween(from, to);
+    List<Put> stored = store.page(from, to, most, mostBytes);
+    stored.forEach(put -> found.putIfAbsent(put.key(), put));
+    // Beyond its page, the store may have rows that come before an unwritten one.
+    var known = stored.isEmpty() ? found : found.headMap(stored.getLast().key(), true);
+    List<Put> rows = FluentIterable.from(known.values()).filter(Put.class).limit(most).toList();
+    return rows.isEmpty() && !stored.isEmpty()
+        ? page(Bytes.concat(stored.getLast().key(), new byte[1]), to, most, mostBytes)
+        : Store.within(rows, mostBytes);
+  }
+
+  /** Call it before reading the store, as a row leaves the map only after the store has it. */
+  private NavigableMap<byte[], RowChange> unwrittenBetween(byte[] from, byte[] to) {
+    NavigableMap<byte[], RowChange> found = new TreeMap<>(Arrays::compareUnsigned);
+    for (RowChange change : unwritten.values()) {
+      if (Arrays.compareUnsigned(change.key(), from) >= 0
+          && Arrays.compareUnsigned(change.key(), to) < 0) {
+        found.put(change.key(), change);
+      }
+    }
+    return found;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.LiftRequest;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.OrderedRequest;
@@ -110,6 +111,48 @@ class WeightsTest extends OnOneNode {
     assertThat(admitted).isBetween(50, 100);
     assertThat(open - admitted).as("queued outside the log").isEqualTo(32);
     assertThat(node.offer(revoking("", OTHER))).isNotDone();
+  }
+
+  @Test
+  void aLiftWeighsAsMuchAsARevokeOfWhatItsHoldCovers() {
+    node.grantAll(grants("big", 0, 10_000));
+    List<Long> holds =
+        IntStream.range(0, 200)
+            .mapToObj(i -> node.ask(HoldsTest.holding("c" + i, WHOLE).build()).getFirstPosition())
+            .toList();
+    int before = node.entries.size();
+
+    assertThat(node.offer(lifting(holds)).resultNow().getRejection().getKind())
+        .isEqualTo(Rejection.Kind.KIND_TOO_LARGE);
+    holds.forEach(id -> node.offer(lifting(List.of(id))).isDone());
+    node.core.step();
+
+    assertThat(node.entries.size() - before).as("the lifts that enter at once").isBetween(1, 100);
+  }
+
+  @Test
+  void aPageOfHoldsWeighsAsMuchAsItsBytes() {
+    Target[] held =
+        IntStream.range(0, 400)
+            .mapToObj(i -> target("p" + i, "app", "s".repeat(4_096)))
+            .toArray(Target[]::new);
+    node.ask(HoldsTest.holding("case", held).build());
+    Request.Builder page = Request.newBuilder();
+    page.getListHoldsBuilder().setLimit(1_000);
+
+    long taken =
+        Stream.generate(() -> node.offer(page.build()))
+            .limit(200)
+            .filter(reply -> !reply.isDone())
+            .count();
+
+    assertThat(taken).as("those that queue outside the loop").isEqualTo(32);
+    node.pass(100);
+    assertThat(node.ask(page.build()).getHoldsCount()).isEqualTo(400);
+  }
+
+  private static Request lifting(List<Long> holds) {
+    return Request.newBuilder().setLift(LiftRequest.newBuilder().addAllHolds(holds)).build();
   }
 
   @Test

@@ -9,6 +9,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -48,6 +52,36 @@ class WriteBehindTest {
             writes.between(() -> assertThat(store.get(KEY)).asString(UTF_8).isEqualTo(value)));
       }
       checks.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void pagesEndAtTheirBytesAndTogetherHoldEveryRowOnce() throws IOException {
+    try (RocksStore store = new RocksStore(directory);
+        WriteBehind writes = new WriteBehind(store)) {
+      Random random = new Random(1);
+      NavigableMap<Byte, Integer> sizes = new TreeMap<>();
+      for (int round = 0; round < 500; round++) {
+        for (int i = 0; i < 20; i++) {
+          byte[] key = {(byte) random.nextInt(1, 100)};
+          if (random.nextBoolean()) {
+            sizes.remove(key[0]);
+            writes.write(List.of(new Store.Delete(key)));
+          } else {
+            sizes.put(key[0], random.nextInt(1, 1_000));
+            writes.write(List.of(new Store.Put(key, new byte[sizes.get(key[0])])));
+          }
+        }
+        List<Map.Entry<Byte, Integer>> read = new ArrayList<>();
+        for (List<Store.Put> page = writes.page(new byte[1], new byte[] {101}, 5, 1_000);
+            !page.isEmpty();
+            page =
+                writes.page(new byte[] {page.getLast().key()[0], 0}, new byte[] {101}, 5, 1_000)) {
+          assertThat(page.stream().mapToInt(row -> row.value().length).sum()).isLessThan(2_000);
+          page.forEach(row -> read.add(Map.entry(row.key()[0], row.value().length)));
+        }
+        assertThat(read).containsExactlyElementsOf(sizes.entrySet());
+      }
     }
   }
 

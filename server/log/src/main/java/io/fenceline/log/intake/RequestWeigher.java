@@ -1,14 +1,17 @@
 package io.fenceline.log.intake;
 
 import io.fenceline.log.Limits;
+import io.fenceline.log.ledger.Footprints;
+import io.fenceline.log.ledger.Footprints.Footprint;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RequestCosts;
-import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Target;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,6 +28,7 @@ public final class RequestWeigher {
   private static final int BYTES_PER_ITEM = 256;
 
   private final RequestCosts costs;
+  private final Footprints footprints;
   private final Intake intake;
   private final NewApps newApps;
 
@@ -37,18 +41,21 @@ public final class RequestWeigher {
   public RequestWeigher(Ledger ledger, Intake intake) {
     this.isRepeat = ledger::isRepeat;
     this.costs = ledger.loads();
+    this.footprints = new Footprints(ledger);
     this.newApps = new NewApps(app -> ledger.apps().isNumbered(app), () -> ledger.apps().room());
     this.intake = intake;
   }
 
   public void offer(Request request, String caller, Consumer<Reply> reply, long nowNanos) {
-    Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
+    Footprint footprint = footprints.of(request);
+    List<Target> targets = footprint.targets();
+    Rejection excess = RequestCosts.excess(costs.of(targets, Map.of()));
     if (excess != null && !isRepeat.test(request)) {
       reply.accept(Reply.newBuilder().setRejection(excess).build());
       return;
     }
-    long load = Math.min(costs.of(request, growing), Limits.REQUEST_LOAD);
-    int effort = load == 0 ? 0 : (int) Math.min(costs.effortOf(request, growing), 2 * load);
+    long load = Math.min(costs.of(targets, growing), Limits.REQUEST_LOAD);
+    int effort = load == 0 ? 0 : (int) Math.min(costs.effortOf(targets, growing), 2 * load);
     Consumer<Reply> answer = reply;
     if (request.hasGrant()) {
       answer = newApps.admit(request.getGrant(), caller, reply, nowNanos);
@@ -59,13 +66,16 @@ public final class RequestWeigher {
     }
     intake.offer(
         new Intake.PendingRequest(
-            request, caller, weigh(request, load), effort, answer, nowNanos, null));
+            request, caller, weigh(request, footprint, load), effort, answer, nowNanos, null));
   }
 
-  static int weigh(Request request, long load) {
-    int named = Requests.targets(request).size() + request.getLift().getHoldsCount();
+  private static int weigh(Request request, Footprint footprint, long load) {
+    int named = footprint.targets().size() + footprint.rows();
     int items = Math.max(named, (int) load / RequestCosts.OF_AN_ITEM);
-    return ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
+    // No page weighs more than the largest request, which every budget has room for.
+    long bytes =
+        Math.max(request.getSerializedSize(), Math.min(footprint.bytes(), Limits.REQUEST_BYTES));
+    return ENTRY_WEIGHT + Math.max(items, (int) bytes / BYTES_PER_ITEM);
   }
 
   private Consumer<Reply> growingUntil(GrantRequest request, Consumer<Reply> reply) {

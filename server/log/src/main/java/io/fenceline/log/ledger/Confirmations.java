@@ -40,9 +40,9 @@ record Confirmations(
     EndDates ends,
     RevokeRequests revokes) {
   private static final int FIRST_VERSION_OF_CORRECTED_ENDS = 6;
-  private static final int PAGE_APPS = 5_000;
+  static final int PAGE_APPS = 5_000;
   private static final int PAGE_PATIENTS = 2_000;
-  private static final int PAGE_BYTES = 1 << 20;
+  static final int PAGE_BYTES = 1 << 20;
 
   /** All that a request confirms shares one position, or a nation's grants would take hours. */
   void confirm(ConfirmRequest request, ReadAhead ahead, Moment ordered, Answer.Builder answer)

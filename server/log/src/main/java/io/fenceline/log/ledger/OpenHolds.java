@@ -42,6 +42,9 @@ public final class OpenHolds {
 
   private @Nullable Hold oldest;
 
+  /** The bytes of the largest hold that was placed or listed since none was open. Not stored. */
+  private int largestBytes;
+
   OpenHolds(Rows rows, HeadRow.Builder head) {
     this.rows = rows;
     this.head = head;
@@ -80,9 +83,19 @@ public final class OpenHolds {
 
   List<Hold> from(long id, int most) {
     byte[] first = key(Rows.OPEN_HOLD, Math.max(id, leastId));
-    return rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), most).stream()
-        .map(row -> Rows.parse(Hold.parser(), row.value()))
-        .toList();
+    List<Store.Put> found = rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), most);
+    found.forEach(row -> largestBytes = Math.max(largestBytes, row.value().length));
+    return found.stream().map(row -> Rows.parse(Hold.parser(), row.value())).toList();
+  }
+
+  /** The most holds that a page of all holds can have. */
+  int mostIn(HoldQuery page) {
+    long later = head.getPosition() - Math.clamp(page.getAfter(), 0, head.getPosition());
+    return (int) Math.min(page.getLimit(), Math.min(count(), later));
+  }
+
+  int largestBytes() {
+    return largestBytes;
   }
 
   @Nullable ClosedHold closed(long id) {
@@ -205,12 +218,14 @@ public final class OpenHolds {
     rows.put(key(Rows.CLOSED_HOLD, hold.getId()), how);
     checkState(count() > 0, "a hold was closed twice");
     head.setOpenHolds(count() - 1);
+    largestBytes = count() == 0 ? 0 : largestBytes;
     oldest = hold.getId() == leastId ? null : oldest;
   }
 
   private void store(Hold hold) {
     rows.put(key(Rows.OPEN_HOLD, hold.getId()), hold);
     head.setOpenHolds(count() + 1);
+    largestBytes = Math.max(largestBytes, hold.getSerializedSize());
   }
 
   private static byte[] key(byte family, long id) {

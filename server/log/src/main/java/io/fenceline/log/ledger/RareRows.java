@@ -6,6 +6,8 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * Reads the rows that only some requests need, and throws them away. The core's thread then finds
@@ -18,7 +20,7 @@ record RareRows(Rows rows, Apps apps, RequestCosts costs) {
     switch (request.getKindCase()) {
       case READ_CONSENTS -> ConsentRecords.touch(rows, request.getReadConsents());
       case WRITE_CONSENTS -> ConsentRecords.touch(rows, request.getWriteConsents());
-      case LIFT -> request.getLift().getHoldsList().parallelStream().forEach(this::touchHold);
+      case LIFT -> touchHolds(request.getLift().getHoldsList());
       case LIST_RECOVERED -> Confirmations.touch(rows, request.getListRecovered());
       case LIST_HOLDS -> {
         Patient patient = new Patient(request.getListHolds().getPatient());
@@ -54,13 +56,22 @@ record RareRows(Rows rows, Apps apps, RequestCosts costs) {
     }
   }
 
-  private void touchHold(long id) {
-    Hold hold = OpenHolds.touch(rows, id);
-    if (hold != null) {
-      Patient patient = new Patient(hold.getTarget().getPatient());
-      patient.read(rows);
-      touch(hold.getTarget(), patient, true);
-      var _ = costs.of(RevokeRequests.revoking(List.of(hold.getTarget())), Map.of());
-    }
+  /** Each patient is read once, however many of the holds are hers. */
+  private void touchHolds(List<Long> ids) {
+    ids.parallelStream()
+        .map(id -> OpenHolds.touch(rows, id))
+        .filter(Objects::nonNull)
+        .map(Hold::getTarget)
+        .collect(Collectors.groupingBy(Target::getPatient))
+        .values()
+        .parallelStream()
+        .forEach(this::touchOfOnePatient);
+  }
+
+  private void touchOfOnePatient(List<Target> targets) {
+    Patient patient = new Patient(targets.getFirst().getPatient());
+    patient.read(rows);
+    targets.forEach(target -> touch(target, patient, true));
+    var _ = costs.of(RevokeRequests.revoking(targets), Map.of());
   }
 }

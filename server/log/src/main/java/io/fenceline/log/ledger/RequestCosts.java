@@ -9,6 +9,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -57,21 +58,25 @@ public final class RequestCosts {
    * @param growth what requests that come before it will add to rows
    */
   public long of(Request request, Map<String, Integer> growth) {
-    return of(request, growth, 1);
+    return of(Requests.targets(request), growth);
+  }
+
+  public long of(List<Target> targets, Map<String, Integer> growth) {
+    return of(targets, growth, 1);
   }
 
   /** As {@link #of}, but nearer to the time that it takes: reading a grant counts twice. */
-  public long effortOf(Request request, Map<String, Integer> growth) {
-    return of(request, growth, 2);
+  public long effortOf(List<Target> targets, Map<String, Integer> growth) {
+    return of(targets, growth, 2);
   }
 
-  private long of(Request request, Map<String, Integer> growth, int timesRead) {
+  private long of(List<Target> targets, Map<String, Integer> growth, int timesRead) {
     if (filter == null && growth.isEmpty()) {
       return 0;
     }
     Map<String, Integer> read = new HashMap<>();
     long load = 0;
-    for (Target target : Requests.targets(request)) {
+    for (Target target : targets) {
       String patient = target.getPatient();
       if (mayBeLarge(patient) || growth.containsKey(patient)) {
         int row =

@@ -46,6 +46,9 @@ final class Rows {
   /** Many more than rows are in flight. A row that shares one with another is only read again. */
   private static final int BUCKETS = 1 << 18;
 
+  /** One patient's row can take megabytes. */
+  private static final int PATIENTS_PAGE_BYTES = 1 << 20;
+
   /** For each bucket of patients' keys, the count of commits once it had last been written. */
   private final long[] patientWritten = new long[BUCKETS];
 
@@ -123,9 +126,14 @@ final class Rows {
     var _ = CompletableFuture.runAsync(() -> store.range(from, to, Short.MAX_VALUE), readers);
   }
 
+  /** The next patients' rows from a key on. Only an empty page shows that there are no more. */
+  List<Store.Put> patientsFrom(byte[] key, int most) {
+    return store.page(key, new byte[] {PATIENT + 1}, most, PATIENTS_PAGE_BYTES);
+  }
+
   /** The names of the next patients in the store's order, which begins after the empty name. */
   List<String> patientsAfter(String name, int most) {
-    return store.range(key(PATIENT, name + '\0'), new byte[] {PATIENT + 1}, most).stream()
+    return patientsFrom(key(PATIENT, name + '\0'), most).stream()
         .map(row -> new String(row.key(), 1, row.key().length - 1, UTF_8))
         .toList();
   }

@@ -36,6 +36,23 @@ public interface Store {
    */
   List<Put> range(byte[] from, byte[] to, int most);
 
+  /**
+   * The same, for rows that may be large. It ends with the row that takes it to so many bytes, or
+   * sooner, so only an empty page shows that no row is left.
+   */
+  default List<Put> page(byte[] from, byte[] to, int most, int mostBytes) {
+    return within(range(from, to, most), mostBytes);
+  }
+
+  /** The first rows, up to the one that takes them to so many bytes. */
+  static List<Put> within(List<Put> rows, int mostBytes) {
+    int count = 0;
+    for (long bytes = 0; count < rows.size() && bytes < mostBytes; count++) {
+      bytes += rows.get(count).value().length;
+    }
+    return rows.subList(0, count);
+  }
+
   /** Makes all the changes, in order, as one. */
   void write(List<Change> changes);
 }

@@ -26,7 +26,6 @@ public final class Tidying {
   private static final int ROWS_AT_ONCE = 256;
   private static final int READ_BYTES = 512 << 10;
   private static final byte[] FIRST_KEY = {Rows.PATIENT};
-  private static final byte[] AFTER_LAST_KEY = {Rows.PATIENT + 1};
 
   /** Patients in the order of their keys, and where the walk goes on after them. */
   public static final class Stretch {
@@ -79,13 +78,12 @@ public final class Tidying {
     for (int bytes = 0;
         bytes < READ_BYTES && from.length > 0;
         from = stretch.nextKey.toByteArray()) {
-      List<Store.Put> found = rows.range(from, AFTER_LAST_KEY, ROWS_AT_ONCE);
+      List<Store.Put> found = rows.patientsFrom(from, ROWS_AT_ONCE);
       for (Store.Put row : found) {
         stretch.patients.add(Patient.stored(row));
         bytes += row.key().length + row.value().length;
       }
-      stretch.nextKey =
-          found.size() < ROWS_AT_ONCE ? ByteString.EMPTY : keyAfter(found.getLast().key());
+      stretch.nextKey = found.isEmpty() ? ByteString.EMPTY : keyAfter(found.getLast().key());
     }
     return stretch;
   }

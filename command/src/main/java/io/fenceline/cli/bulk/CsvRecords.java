@@ -17,7 +17,7 @@ import org.apache.commons.csv.CSVRecord;
 
 /** Reads a table with a header row, and accounts for every line of it. */
 record CsvRecords(
-    CsvHeader header, List<Integer> unknownPlaces, StrayRows strays, RowBatcher batcher) {
+    CsvHeader header, List<Integer> unknownPlaces, StrayRows strays, TextMark mark, RowBatcher batcher) {
   /** The header is looked for in this much of the file. */
   private static final int HEAD_CHARS = 1 << 16;
 
@@ -56,7 +56,7 @@ record CsvRecords(
     if (!unread.isEmpty()) {
       batcher.passedOver(headerLine, "columns that are not read: " + Headings.quote(unread));
     }
-    new CsvRecords(header, unknownPlaces, strays, batcher).readTable(text, headerLine);
+    new CsvRecords(header, unknownPlaces, strays, TextMark.under(header.cells()), batcher).readTable(text, headerLine);
   }
 
   private static IllegalArgumentException noHeader(List<String> head, long firstLine) {
@@ -152,7 +152,7 @@ record CsvRecords(
     } else if (!isAnotherHeader(line, values)) {
       Map<Column, String> cells = new EnumMap<>(Column.class);
       header.places().forEach((column, place) -> cells.put(column, Cells.at(values, place)));
-      batcher.found(line, cells, header.names(filled));
+      batcher.found(line, cells, header.names(filled), mark);
     }
   }
 

@@ -81,6 +81,6 @@ record JsonRecords(RowRules rules, RowBatcher batcher, Set<String> named) {
         batcher.passedOver(line, "a key that is not read: " + Headings.quote(key));
       }
     }
-    batcher.found(line, cells, unknown);
+    batcher.found(line, cells, unknown, TextMark.NONE);
   }
 }

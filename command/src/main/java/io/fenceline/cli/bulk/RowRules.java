@@ -92,10 +92,10 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
   }
 
   /** Makes a row of its cells, or throws {@link IllegalArgumentException} with the cause. */
-  Row read(long line, Map<Column, String> cells, List<String> unknown) {
-    String patient = identifier(cells, Column.PATIENT);
-    String app = identifier(cells, Column.APP);
-    String scope = identifier(cells, Column.SCOPE);
+  Row read(long line, Map<Column, String> cells, List<String> unknown, TextMark mark) {
+    String patient = identifier(cells, Column.PATIENT, mark);
+    String app = identifier(cells, Column.APP, mark);
+    String scope = identifier(cells, Column.SCOPE, mark);
     Set<Column> filled = EnumSet.noneOf(Column.class);
     for (Column column : TargetKind.GRANTS.columns) {
       if (!text(cells, column).isEmpty()) {
@@ -129,7 +129,7 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
     return Cells.PADDING.trimFrom(cells.getOrDefault(column, ""));
   }
 
-  private static String identifier(Map<Column, String> cells, Column column) {
+  private static String identifier(Map<Column, String> cells, Column column, TextMark mark) {
     String value = text(cells, column);
     if (SIGNS_OF_DAMAGE.matchesAnyOf(value) && SPREADSHEET_DAMAGE.matcher(value).matches()) {
       throw new IllegalArgumentException(
@@ -139,7 +139,7 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
     if (value.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
       throw new IllegalArgumentException("the " + column + " holds half of a surrogate pair");
     }
-    return value;
+    return mark.read(column, value);
   }
 
   private static int epoch(Map<Column, String> cells) {

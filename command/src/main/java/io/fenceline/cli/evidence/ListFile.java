@@ -2,6 +2,7 @@ package io.fenceline.cli.evidence;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.cli.bulk.TextMark;
 import io.fenceline.receipt.AffectedGrant;
 import io.fenceline.receipt.ListStatement.Kind;
 import java.io.BufferedReader;
@@ -21,14 +22,9 @@ import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A list of the affected as CSV, which is safe to open in a spreadsheet. A name that one would run
- * as a formula, or change as a number or a date, gets an apostrophe before it. So does a name that
- * begins with an apostrophe, and so a reader always takes off the first.
- */
+/** A list of the affected as CSV, which {@link TextMark} makes safe to open in a spreadsheet. */
 final class ListFile {
-  private static final List<String> COLUMNS =
-      List.of("receipt", "patient", "app", "scope", "status");
+  private static final List<String> COLUMNS = TextMark.COLUMNS_OF_A_LIST;
   private static final char BYTE_ORDER_MARK = '\ufeff';
   private static final String PERHAPS = "perhaps";
 
@@ -39,12 +35,6 @@ final class ListFile {
   /** Quotes keep a name whole in a spreadsheet that also splits at semicolons. */
   private static final CSVFormat WRITTEN =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
-
-  private static final Pattern GUARDED =
-      Pattern.compile(
-          "[=+@'\\s\uff1d\uff0b\uff0d\uff20-].*|(?![1-9][0-9]{0,10}$)[0-9.($][0-9.,:/%() eE+-]*"
-              + "|(?i:true|false|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[ /-]?[0-9]{1,4})",
-          Pattern.DOTALL);
 
   private ListFile() {}
 
@@ -67,9 +57,9 @@ final class ListFile {
       for (AffectedGrant grant : grants) {
         csv.printRecord(
             grant.receipt() == 0 ? "" : grant.receipt(),
-            guarded(grant.patient()),
-            guarded(grant.app()),
-            guarded(grant.scope()),
+            TextMark.on(grant.patient()),
+            TextMark.on(grant.app()),
+            TextMark.on(grant.scope()),
             grant.perhaps() ? PERHAPS : status(kind));
       }
     }
@@ -108,9 +98,9 @@ final class ListFile {
     }
     return new AffectedGrant(
         row.get(0).isEmpty() ? 0 : Long.parseLong(row.get(0)),
-        plain(row.get(1)),
-        plain(row.get(2)),
-        plain(row.get(3)),
+        TextMark.off(row.get(1)),
+        TextMark.off(row.get(2)),
+        TextMark.off(row.get(3)),
         row.get(4).equals(PERHAPS));
   }
 
@@ -120,13 +110,5 @@ final class ListFile {
 
   private static String status(@Nullable Kind kind) {
     return kind == null ? "live" : kind == Kind.HOLD ? "held" : "ended";
-  }
-
-  private static String guarded(String name) {
-    return GUARDED.matcher(name).matches() ? "'" + name : name;
-  }
-
-  private static String plain(String cell) {
-    return cell.startsWith("'") ? cell.substring(1) : cell;
   }
 }

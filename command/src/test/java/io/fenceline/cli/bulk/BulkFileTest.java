@@ -52,6 +52,25 @@ class BulkFileTest {
   }
 
   @Test
+  void aListOfTheAffectedGivesExactlyItsNames() throws IOException {
+    List<String> names = List.of("007", "197501011234", "=1+1", "'t Hart", "'007", "3 May", "zoë");
+    StringBuilder list = new StringBuilder("\ufeffreceipt,patient,app,scope,status\r\n");
+    names.forEach(name -> list.append("5,\"%s\",'1.0,labs,ended\r\n".formatted(TextMark.on(name))));
+
+    assertThat(targets(list.toString(), REVOKES))
+        .isEqualTo(names.stream().map(name -> new Target(name, "1.0", "labs")).toList());
+  }
+
+  @Test
+  void aCellThatWasCopiedFromAListIsRefusedIfItCouldBeEitherName() throws IOException {
+    assertThat(refusal("patient,app,scope\n'007,a,s\n", REVOKES)).contains("apostrophe", "'007");
+    assertThat(targets("patient,app,scope\n't Hart,a,s\n", REVOKES))
+        .containsExactly(new Target("'t Hart", "a", "s"));
+    assertThat(targets("{\"patient\":\"'007\",\"app\":\"a\",\"scope\":\"s\"}", REVOKES))
+        .containsExactly(new Target("'007", "a", "s"));
+  }
+
+  @Test
   void namesEveryBadRowByTheLineItStartsOn() {
     String text =
         """

@@ -34,6 +34,12 @@ class ListFileTest {
         "'a",
         "007",
         "SEPT2",
+        "12-Dec-1980",
+        "1MAR",
+        "3 May",
+        "Dec 12, 1980",
+        "12DEC80 9:30 PM",
+        "3 PM",
         "TRUE",
         "1E5",
         "2020-01-01",
@@ -46,7 +52,7 @@ class ListFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"p-1", "9434765919", "3f2c9d1a-77aa-4c1b", "a;=1", "Zo\u00eb, b"})
+  @ValueSource(strings = {"p-1", "May", "9434765919", "3f2c9d1a-77aa-4c1b", "a;=1", "Zo\u00eb, b"})
   void anyOtherIsLeftAsItIs(String name) throws IOException {
     assertThat(written(name)).contains(",\"" + name + "\",");
   }

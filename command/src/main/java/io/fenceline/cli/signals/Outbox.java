@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -96,11 +98,20 @@ final class Outbox {
 
   private String saved;
 
+  /**
+   * Whether an event has covered a grant of the app. Until then its name may be misspelt, so the
+   * cursor that says what the party has been told stays where it began.
+   */
+  private volatile boolean appExists;
+
   Outbox(Receiver receiver, Signer signer, StateDirectory state) throws IOException {
     this.receiver = receiver;
     this.signer = signer;
     this.state = state;
-    done = state.cursor(receiver);
+    String told = state.cursor(receiver);
+    Optional<String> searched = state.search(receiver);
+    appExists = searched.isEmpty();
+    done = searched.orElse(told);
     saved = done;
     reading = new Trouble("reading the log for " + receiver.name());
     delivery = new Trouble("delivery to " + receiver.name());
@@ -109,6 +120,19 @@ final class Outbox {
 
   synchronized String done() {
     return done;
+  }
+
+  boolean appExists() {
+    return appExists;
+  }
+
+  void noteThatAppExists() {
+    appExists = true;
+  }
+
+  /** Must come before the cursor passes those events. Returns the file that lists them. */
+  Path noteUntold(List<Signal> signals) throws IOException {
+    return state.saveUntold(receiver, signals.stream().map(Signal::line).toList());
   }
 
   synchronized void awaitRoom() throws InterruptedException {
@@ -230,7 +254,11 @@ final class Outbox {
         return;
       }
       try {
-        state.save(receiver, cursor);
+        if (appExists) {
+          state.save(receiver, cursor);
+        } else {
+          state.saveSearch(receiver, cursor);
+        }
         saved = cursor;
         saving.ended();
       } catch (IOException e) {

@@ -100,6 +100,16 @@ record Signal(
     return type.equals(GAP);
   }
 
+  /** A receiver that knows only CAEP ends the sessions of a user, and takes nothing else. */
+  boolean reachesAStockReceiver() {
+    return type.equals(REVOKED) && subject.containsKey("user");
+  }
+
+  /** For the operator. It names nobody. */
+  String line() {
+    return txn + " " + details.getOrDefault("kind", "gap");
+  }
+
   private static Map<String, Object> subject(
       String app, @Nullable String patient, @Nullable String scope) {
     Map<String, Object> subject = new LinkedHashMap<>(Map.of("format", "complex"));

@@ -1,6 +1,7 @@
 package io.fenceline.cli.signals;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,9 +17,13 @@ import java.text.ParseException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The signing key, and a token and a cursor for each receiver. It holds no event. */
+/**
+ * The signing key, and for each receiver a token, a cursor and the receipts that it was not told
+ * of. It names no patient.
+ */
 final class StateDirectory implements AutoCloseable {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int TOKEN_BYTES = 32;
@@ -69,10 +74,24 @@ final class StateDirectory implements AutoCloseable {
   /** The cursor through which the receiver has acknowledged everything. */
   String cursor(Receiver receiver) throws IOException {
     if (Files.notExists(placeOf(receiver))) {
-      save(receiver, receiver.after());
+      saveSearch(receiver, receiver.after());
+      write(placeOf(receiver), receiver, receiver.after());
     }
+    return read(placeOf(receiver), receiver);
+  }
+
+  /**
+   * How far the stream has been read, while no event has yet shown that the receiver's app exists.
+   */
+  Optional<String> search(Receiver receiver) throws IOException {
+    return Files.exists(searchOf(receiver))
+        ? Optional.of(read(searchOf(receiver), receiver))
+        : Optional.empty();
+  }
+
+  private static String read(Path file, Receiver receiver) throws IOException {
     return ConfigFile.read(
-        placeOf(receiver),
+        file,
         List.of("app", "cursor"),
         place -> {
           // Whoever had the old app's token would be shown the new app's patients.
@@ -84,7 +103,33 @@ final class StateDirectory implements AutoCloseable {
   }
 
   void save(Receiver receiver, String cursor) throws IOException {
-    ConfigFile.write(placeOf(receiver), Map.of("app", receiver.app(), "cursor", cursor));
+    write(placeOf(receiver), receiver, cursor);
+    Files.deleteIfExists(searchOf(receiver));
+  }
+
+  void saveSearch(Receiver receiver, String cursor) throws IOException {
+    write(searchOf(receiver), receiver, cursor);
+  }
+
+  /** Adds to the events that the operator must pass on, and returns their file. */
+  Path saveUntold(Receiver receiver, List<String> lines) throws IOException {
+    Path file = directory.resolve(receiver.name() + ".untold");
+    if (Files.notExists(file)) {
+      DurableFiles.write(file, new byte[0], DurableFiles.OWNER_ONLY);
+    }
+    Files.write(file, lines, APPEND);
+    try (FileChannel written = FileChannel.open(file, WRITE)) {
+      written.force(false);
+    }
+    return file;
+  }
+
+  private static void write(Path file, Receiver receiver, String cursor) throws IOException {
+    ConfigFile.write(file, Map.of("app", receiver.app(), "cursor", cursor));
+  }
+
+  private Path searchOf(Receiver receiver) {
+    return directory.resolve(receiver.name() + ".searched");
   }
 
   private Path placeOf(Receiver receiver) {

@@ -117,6 +117,39 @@ class OutboxTest {
   }
 
   @Test
+  void whatAStockReceiverCannotTakeIsListedBeforeItsCursorPasses() throws Exception {
+    outbox = outboxOf(new Receiver("w", "ward", "w", "", true, null));
+    Change ofApp =
+        new Change(Kind.REVOKE, 3L, null, "ward", null, null, 9, false, null, false, null, null, null);
+    Change old = Change.nameless(Kind.UNATTRIBUTED, 1L, null, null);
+    Path untold = Files.createDirectory(directory.resolve("w.untold"));
+    read(4, old, change(Kind.HOLD, 2), ofApp, change(Kind.REVOKE, 4));
+    assertThat(outbox.done()).as("while they cannot be listed").isEmpty();
+    Files.delete(untold);
+
+    read(4, old, change(Kind.HOLD, 2), ofApp, change(Kind.REVOKE, 4));
+
+    assertThat(Files.readAllLines(untold))
+        .containsExactly(CLUSTER + "-1 unattributed", CLUSTER + "-2 hold", CLUSTER + "-3 revoke");
+    assertThat(offered()).containsExactly(id(3), id(4));
+  }
+
+  @Test
+  void aReceiverCountsAsToldOfNothingUntilItsAppIsKnownToExist() throws Exception {
+    read(7);
+    outbox = outboxOf(WARD);
+    assertThat(outbox.done()).isEqualTo(CLUSTER + "-7");
+    assertThat(state.cursor(WARD)).isEmpty();
+
+    read(8, change(Kind.REVOKE, 8));
+    outbox.settle(offered(), Map.of());
+    outbox = outboxOf(WARD);
+    read(9);
+
+    assertThat(state.cursor(WARD)).isEqualTo(CLUSTER + "-9");
+  }
+
+  @Test
   void aFullWindowStopsTheReading() throws Exception {
     read(
         Outbox.PAGE,
@@ -141,7 +174,8 @@ class OutboxTest {
 
   @Test
   void aCursorFromAnUnknownHistoryGivesAGapAndThenEverything() throws Exception {
-    read(5);
+    read(5, change(Kind.REVOKE, 5));
+    outbox.settle(offered(), Map.of());
     List<String> asked = new ArrayList<>();
     Follower follower =
         new Follower(

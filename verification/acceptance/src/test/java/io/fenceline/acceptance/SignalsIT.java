@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.security.KeyPairGenerator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -182,6 +183,15 @@ class SignalsIT extends OnSite {
         .containsExactly("session-revoked ada", "session-revoked bea", "verification", "gap");
     assertThat(events.get(2).findValue("state").asText()).isEqualTo("s1");
     assertThat(events.get(3).findValue("cause").asText()).isEqualTo("restore");
+  }
+
+  @Test
+  void aKeyThatIsNotTheCertificatesIsRefusedAtTheStart() throws Exception {
+    configure(Map.of("name", "ward", "app", "ward", "audience", "ward"));
+    byte[] other = KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate().getEncoded();
+    partner.pem("tls.key", "PRIVATE KEY", other);
+
+    assertThat(site.run(2, "signals signals.json")).contains("tls.key is not the key of");
   }
 
   private static void answer(HttpExchange call, int status) throws IOException {

@@ -65,7 +65,7 @@ final class SignalsPartner implements AutoCloseable {
     http = HttpClient.newBuilder().sslContext(Trusting.only(site.file("tls.pem"))).build();
   }
 
-  private void pem(String file, String label, byte[] der) throws Exception {
+  void pem(String file, String label, byte[] der) throws Exception {
     String text = Base64.getMimeEncoder(64, "\n".getBytes(UTF_8)).encodeToString(der);
     Files.writeString(
         site.file(file),

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +38,25 @@ class WatchTest extends OnThreeNodes {
     Change.Page now = client.changes(null, Change.NOW, true).join();
     assertThat(now.events()).isEmpty();
     start = now.cursor();
+  }
+
+  @Test
+  void theCursorOfThePresentComesWithNoEventEvenUnderLoad() {
+    AtomicBoolean loading = new AtomicBoolean(true);
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(() -> {
+          while (loading.get()) {
+            client.revoke(Targets.patient("nobody")).accepted().join();
+          }
+        });
+    try {
+      for (int i = 0; i < 60; i++) {
+        assertThat(client.changes(null, Change.NOW, false).join().events()).isEmpty();
+      }
+    } finally {
+      loading.set(false);
+      load.join();
+    }
   }
 
   @Test

@@ -67,10 +67,11 @@ public final class WatchEndpoint {
           int limit = (int) fields.number("limit", 1, Change.MAX_PAGE, USUAL_PAGE);
           String after = fields.text("after").orElse("");
           // A wait from now that failed would be repeated from a later now, and miss what came
-          // between.
+          // between. Nor has its page any of the events that come while it is made.
           Ask ask =
-              new Ask(
-                  call, audience(call, fields), limit, after.equals(Change.NOW) ? 0 : waitMillis);
+              after.equals(Change.NOW)
+                  ? new Ask(call, audience(call, fields), 0, 0)
+                  : new Ask(call, audience(call, fields), limit, waitMillis);
           // One that is catching up needs nothing newer, and must not be held to the beat.
           return (isFarBehind(after) ? Future.succeededFuture() : upToDate(call))
               .compose(_ -> read(ask, Cursor.of(after, history.reach())));

@@ -17,12 +17,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An officer's day in the console, from a suspicion to the list of whom to notify. */
 @Timeout(180)
@@ -60,7 +64,7 @@ class ConsoleBreachIT {
     await(client.grant(Grant.of("bystander", "ward", "labs")));
 
     list("app", "diary", "#count-list");
-    browser.shows("#affected-state", "The app has 4 grants of 3 patients", "not signed");
+    browser.shows("#affected-state", "For app \"diary\", at", "The app has 4 grants of 3 patients", "not signed");
 
     Map.of("app", "diary", "case", "B/1", "reason", "suspected")
         .forEach((name, text) -> browser.find("[name=hold-" + name + "]").sendKeys(text));
@@ -96,6 +100,25 @@ class ConsoleBreachIT {
     assertThat(verifier.verify(signed, digest.rows()).isExact()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"#place-hold button", "#bar"})
+  void theSameValuesOnANewPageActOnceUntilTheirHoldIsClosed(String button) throws Exception {
+    await(client.grant(Grant.of("ann", "diary", "labs")));
+    String token = cluster.profile("deputy", Role.AUDIT, Role.REVOKE, Role.ADMIN).token();
+
+    for (int open : List.of(1, 3)) {
+      for (int tries = 0; tries < 2; tries++) {
+        browser.signIn(cluster.files.config("n1"), token);
+        browser.shows("#cluster", "leader");
+        Map.of("app", "diary", "case", "B/1", "reason", "suspected")
+            .forEach((name, text) -> browser.find("[name=hold-" + name + "]").sendKeys(text));
+        browser.find(button).click();
+        agreeAndCloseTheReceipt();
+      }
+      assertThat(await(client.lift(open, "")).id()).isEqualTo(open + 1);
+    }
+  }
+
   @Test
   void aListOfSeveralPagesIsCountedWholeAndAWrongOneSaysWhy() {
     for (int batch = 0; batch < 6; batch++) {
@@ -115,6 +138,45 @@ class ConsoleBreachIT {
     browser.shows("#affected-state", "Name one app, one receipt or one case");
     list("case", "B-2", "#save-list");
     browser.shows("#affected-state", "Cannot list them", "spelled exactly");
+  }
+
+  @Test
+  void aCountThatComesLateNamesItsOwnApp() {
+    await(client.grant(Grant.of("ann", "diary", "labs")));
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        const slow = new Promise((resolve) => (window.answer = resolve));
+        window.fetch = async (path, request) => (path === "v1/affected" && (await slow), real(path, request));
+        """);
+
+    list("app", "diary", "#count-list");
+    browser.find("[name=list-app]").sendKeys("-pro");
+    browser.driver.executeScript("answer()");
+
+    browser.shows("#affected-state", "For app \"diary\", at", "1 grant");
+  }
+
+  @Test
+  void aListThatItsNodeDoesNotFinishIsSaidToBeGivenUp() {
+    browser.driver.executeScript("window.fetch = () => new Promise(() => {})");
+
+    list("app", "diary", "#save-list");
+
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> browser.text("#affected-state").contains("given up"));
+  }
+
+  @Test
+  void aConfinedTokenIsToldWhyItCannotSignIn() throws Exception {
+    Apps diary = Apps.only(List.of("diary"));
+
+    browser.signIn(
+        cluster.files.config("n1"),
+        cluster.files.issueToken("partner", Set.of(Role.AUDIT), diary, Tokens.LIFETIME).text());
+
+    browser.shows("#sign-in-error", "takes no token that is confined");
   }
 
   @Test
@@ -140,7 +202,7 @@ class ConsoleBreachIT {
     browser.click("#bundle");
     Path bundle = downloads.resolve("case-B-3.bundle");
     soon(() -> assertThat(bundle).isNotEmptyFile());
-    // Only under this name do the verifiers hold the report against its bundle.
+    // Under this name, the verifiers find the report by themselves.
     Path file = Path.of(bundle + ".erasure.json");
     soon(() -> assertThat(file).isNotEmptyFile());
     Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));

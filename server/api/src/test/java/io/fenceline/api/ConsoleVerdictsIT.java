@@ -228,6 +228,22 @@ class ConsoleVerdictsIT {
   }
 
   @Test
+  void soIsADoubtAboutTheTime() {
+    browser.shows("#health", "Healthy");
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        window.fetch = async (path, request) => {
+          const response = await real(path, request);
+          if (path !== "v1/status") return response;
+          return Response.json({ ...(await response.json()), time_in_doubt: {} });
+        };
+        """);
+
+    browser.shows("#health", "The time is in doubt");
+  }
+
+  @Test
   void aReceiptIsNotGreenWhileItsGuardsAreUnknown() {
     grant("ida", "steps", "labs");
     failRequests("v1/registry?version");

@@ -107,7 +107,7 @@ public record AffectedEndpoint(
     ListStatement statement = draft.statement();
     if (statement.next() == null && statement.counted().receipts() == 0) {
       throw NOT_FOUND.because(
-          "no revoke is of this case; a case must be spelled exactly"
+          "no revoke is of this case; a hold is listed by its receipt, and a case must be spelled exactly"
               + (statement.gaps().isEmpty()
                   ? ""
                   : ", and a restore or a recovery may have lost its revokes"));

@@ -13,7 +13,8 @@ const RETRY_MILLIS = 500;
 const HEADER = "\ufeffreceipt,patient,app,scope,status\r\n";
 
 /** What a spreadsheet would run as a formula, or change as a number or a date. "fenceline affected" marks the same. */
-const WORD = /^(?:true|false|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[ /-]?\d{1,4})$/i;
+const WORD =
+  /^(?:true|false|[\d:]{1,8} ?[ap]m?|(?=.*\d)(?:\d{1,4}[ ./-]{0,2})?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}(?:[ ,./-]{0,2}\d{1,4}){0,2}(?: [\d:]{3,8}(?: ?[ap]m)?)?)$/i;
 const GUARDED = /^(?:[=+@' \t-\r\uff1d\uff0b\uff0d\uff20-].*|(?![1-9]\d{0,10}$)[\d.($][\d.,:/%() eE+-]*)$/su;
 
 /** Counts starts and stops, so that a list that was given up says and saves nothing. */
@@ -36,7 +37,7 @@ export function drawAffected() {
 
 export function forgetAffected() {
   form.reset();
-  stop();
+  stop(byId("stop-list").hidden ? undefined : { tone: "bad", text: "The list was given up, since this node stopped answering. Nothing was saved." });
 }
 
 /** @param {State} [state] */
@@ -68,7 +69,7 @@ async function list(of, saving) {
     } while (page.next);
     const lost = of.case ? (await api.gaps({})).map((gap) => ` ${gap.text}`).join("") : "";
     if (mine !== run) return;
-    const text = verdict(status, sum, page) + lost + (saving ? save(of, file, page) : "");
+    const text = heading(of) + verdict(status, sum, page) + lost + (saving ? save(of, file, page) : "");
     stop({ tone: page.exact === false || lost || !sum.grants ? "warn" : "faint", text });
   } catch (error) {
     if (mine === run) stop({ tone: "bad", text: `Cannot list them: ${messageOf(error)}.` });
@@ -106,11 +107,18 @@ function line({ receipt, patient, app, scope, perhaps }, status) {
   return `${cells.map((cell) => `"${cell.replaceAll('"', '""')}"`).join(",")}\r\n`;
 }
 
+/** The form may have changed meanwhile, and so may the app's grants. @param {ListOf} of @returns {string} */
+function heading(of) {
+  const [[kind, which]] = Object.entries(of);
+  return `For ${kind} ${JSON.stringify(which)}, at ${new Date().toISOString().slice(11, 19)} UTC: `;
+}
+
 /** @param {string} status @param {Sum} sum @param {AffectedPage} last @returns {string} */
 function verdict(status, { grants, perhaps, patients, severalReceipts }, { exact, total }) {
   const found = counted(grants, "grant") + (severalReceipts ? "" : ` of ${counted(patients, "patient")}`);
-  if (status === "live") return `The app has ${found}. This is not signed, and grants may have come and gone meanwhile.`;
-  const did = status === "held" ? `The hold stopped ${found}, and ended none.` : `It ended ${found}.`;
+  if (status === "live") return `The app has ${found}, held ones included. This is not signed, and grants may have come and gone meanwhile.`;
+  const uncounted = severalReceipts ? " Patients are not counted, since one may be under several receipts." : "";
+  const did = status === "held" ? `The hold stopped ${found}, and ended none.` : `It ended ${found}.${uncounted}`;
   if (exact) return `${did} The list is exact, and agrees with the signed count.`;
   if (grants === total) return `${did} The list agrees with the signed count, but is NOT EXACT.`;
   return `${did} The list is NOT EXACT: the log no longer knows whether ${counted(perhaps, "grant")} more had access then.`;

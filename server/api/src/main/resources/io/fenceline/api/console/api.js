@@ -10,7 +10,7 @@
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,
  *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
  *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent, holds?: {stage: string, open: number, oldest?: string},
- *   recovery?: Recovered,
+ *   recovery?: Recovered, time_in_doubt?: object,
  *   set_aside?: string[],
  *   credentials?: {in_trouble: number, listed: {kind: string, name: string, ends?: string, trouble?: string}[]}}} Status
  * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number,
@@ -137,8 +137,22 @@ export const opens = ({ hold }) => hold?.action === "hold" || hold?.action === "
 /** Only a recovery's hold, and the lifts that confirm its grants, name nobody. @param {Pick<Receipt, "target">} receipt @returns {boolean} */
 export const isOfRecovery = ({ target }) => !target.patient && !target.app;
 
-/** @param {"holds" | "bars"} kind @param {Record<string, string>} fields @param {string} key @returns {Promise<Receipt>} */
-export const place = async (kind, fields, key) => (await ask(`v1/${kind}`, fields, TIMEOUT_MILLIS, `${kind}-${key}`)).json();
+/**
+ * The key comes from the values, so a second try places no second hold, from whichever page and node. Once that hold has been
+ * closed, the next key is used.
+ * @param {"holds" | "bars"} kind @param {Record<string, string>} fields @returns {Promise<Receipt>}
+ */
+export async function place(kind, fields) {
+  const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(JSON.stringify(fields))));
+  const stem = `${kind}-${btoa(String.fromCharCode(...hash)).replace(/\W/g, "")}`;
+  for (let closed = 0; ; closed++) {
+    try {
+      return await (await ask(`v1/${kind}`, fields, TIMEOUT_MILLIS, `${stem}-${closed}`)).json();
+    } catch (error) {
+      if (!(error instanceof Refusal && error.status === 409 && error.message.includes("use a new key"))) throw error;
+    }
+  }
+}
 
 /** @typedef {"lift" | "revoke" | "revoke?bar=true"} Closing */
 

@@ -10,8 +10,6 @@ const form = /** @type {HTMLFormElement} */ (byId("place-hold"));
 
 /** @type {{after?: number, holds?: Hold[], error?: string, version?: string, lapses?: number, busy?: boolean}} */
 let listing = {};
-/** It lasts until the form changes or succeeds, so that a second try places no second hold. */
-let key = crypto.randomUUID();
 
 /** The page stands still while the browser asks a question. */
 let onAnswered = () => {};
@@ -22,9 +20,6 @@ export function startHolds(afterQuestion) {
   byId("more-holds").onclick = () => {
     listing = { after: hasMore() ? listing.holds?.[MAX_ROWS - 1].id : 0 };
   };
-  form.oninput = form.onreset = () => {
-    key = crypto.randomUUID();
-  };
   form.onsubmit = async (event) => {
     event.preventDefault();
     const fields = Object.fromEntries(Object.entries(fieldsOf(form)).map(([name, value]) => [name.replace("hold-", ""), value]));
@@ -32,7 +27,7 @@ export function startHolds(afterQuestion) {
     const refusal = whyNot(fields, bar);
     if (refusal) return show("holds-error", refusal);
     const question = bar ? barQuestion(fields) : `Stop ${access(fields)}, until this hold is lifted?`;
-    if (await act(confirm(question), () => api.place(bar ? "bars" : "holds", fields, key))) form.reset();
+    if (await act(confirm(question), () => api.place(bar ? "bars" : "holds", fields))) form.reset();
   };
 }
 

@@ -130,7 +130,8 @@ async function signIn(token) {
     await refresh();
   } catch (error) {
     api.useToken("");
-    show("sign-in-error", `Not signed in: ${messageOf(error)}.`);
+    const confined = error instanceof api.Refusal && error.message.includes("concerns all apps");
+    show("sign-in-error", `Not signed in: ${confined ? "the console shows all apps, so it takes no token that is confined to some" : messageOf(error)}.`);
     button.disabled = false;
     return;
   }

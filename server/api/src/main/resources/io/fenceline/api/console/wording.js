@@ -218,6 +218,7 @@ export function headlines(status, weak) {
     [fenced > 0 && leased.length > 0, "bad", `${count(fenced)} of ${counted(hosts.length, "host")} fenced`],
     [down > 0 && spare === 0, "bad", `${unreachable}: one more stops everything`],
     [Boolean(status.absent), "bad", status.absent ? `${absent(status.absent)}: no receipt covers them` : ""],
+    [Boolean(status.time_in_doubt), "warn", 'The time is in doubt, so grants are only held at their ends: see "fenceline status"'],
     [Boolean(recovery), "warn", `A recovery is unfinished, and holds ${counted(recovery?.unconfirmed ?? 0, "grant")}`],
     [holding > 0, "warn", `${counted(holding, "component")} in an effect on a ${stoppedGrant(status)}`],
     [Boolean(status.set_aside), "warn", `Set aside by an operator: ${status.set_aside?.join(", ")}`],

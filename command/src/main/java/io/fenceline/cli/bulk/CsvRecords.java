@@ -17,7 +17,11 @@ import org.apache.commons.csv.CSVRecord;
 
 /** Reads a table with a header row, and accounts for every line of it. */
 record CsvRecords(
-    CsvHeader header, List<Integer> unknownPlaces, StrayRows strays, TextMark mark, RowBatcher batcher) {
+    CsvHeader header,
+    List<Integer> unknownPlaces,
+    StrayRows strays,
+    TextMark mark,
+    RowBatcher batcher) {
   /** The header is looked for in this much of the file. */
   private static final int HEAD_CHARS = 1 << 16;
 
@@ -56,7 +60,8 @@ record CsvRecords(
     if (!unread.isEmpty()) {
       batcher.passedOver(headerLine, "columns that are not read: " + Headings.quote(unread));
     }
-    new CsvRecords(header, unknownPlaces, strays, TextMark.under(header.cells()), batcher).readTable(text, headerLine);
+    new CsvRecords(header, unknownPlaces, strays, TextMark.under(header.cells()), batcher)
+        .readTable(text, headerLine);
   }
 
   private static IllegalArgumentException noHeader(List<String> head, long firstLine) {

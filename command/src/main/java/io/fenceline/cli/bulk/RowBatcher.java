@@ -26,7 +26,8 @@ final class RowBatcher {
    *
    * @param unknown the headings, not understood, under which it holds something
    */
-  void found(long line, Map<Column, String> cells, List<String> unknown, TextMark mark) throws IOException {
+  void found(long line, Map<Column, String> cells, List<String> unknown, TextMark mark)
+      throws IOException {
     try {
       batch.add(rules.read(line, cells, unknown, mark));
     } catch (IllegalArgumentException e) {

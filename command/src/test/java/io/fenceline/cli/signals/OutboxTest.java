@@ -120,7 +120,8 @@ class OutboxTest {
   void whatAStockReceiverCannotTakeIsListedBeforeItsCursorPasses() throws Exception {
     outbox = outboxOf(new Receiver("w", "ward", "w", "", true, null));
     Change ofApp =
-        new Change(Kind.REVOKE, 3L, null, "ward", null, null, 9, false, null, false, null, null, null);
+        new Change(
+            Kind.REVOKE, 3L, null, "ward", null, null, 9, false, null, false, null, null, null);
     Change old = Change.nameless(Kind.UNATTRIBUTED, 1L, null, null);
     Path untold = Files.createDirectory(directory.resolve("w.untold"));
     read(4, old, change(Kind.HOLD, 2), ofApp, change(Kind.REVOKE, 4));

@@ -64,7 +64,11 @@ class ConsoleBreachIT {
     await(client.grant(Grant.of("bystander", "ward", "labs")));
 
     list("app", "diary", "#count-list");
-    browser.shows("#affected-state", "For app \"diary\", at", "The app has 4 grants of 3 patients", "not signed");
+    browser.shows(
+        "#affected-state",
+        "For app \"diary\", at",
+        "The app has 4 grants of 3 patients",
+        "not signed");
 
     Map.of("app", "diary", "case", "B/1", "reason", "suspected")
         .forEach((name, text) -> browser.find("[name=hold-" + name + "]").sendKeys(text));

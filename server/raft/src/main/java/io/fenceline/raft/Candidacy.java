@@ -24,6 +24,7 @@ final class Candidacy {
   private ServiceJudge.Ground resignedFor = ServiceJudge.Ground.AWAY;
   private long resignedMillis;
   private long probationMillis;
+  private volatile boolean followsOlderRelease;
 
   Candidacy(RaftOptions options, LongSupplier appliedIndex, LongSupplier millis) {
     this.site = options.site();
@@ -44,6 +45,10 @@ final class Candidacy {
 
   boolean isLeadingSite(String anySite) {
     return !leadingSite.isEmpty() && leadingSite.equals(anySite);
+  }
+
+  void followsOlderRelease(boolean follows) {
+    followsOlderRelease = follows;
   }
 
   synchronized void waitsForLeader(long inTerm, Wait wait) {
@@ -95,7 +100,8 @@ final class Candidacy {
     return Prospects.newBuilder()
         .setSite(site)
         .setAppliedIndex(appliedIndex())
-        .setReluctant(behind || probation().isPresent())
+        .setReluctant(
+            behind || probation().isPresent() || (followsOlderRelease && isLeadingSite(site)))
         .setTerm(term)
         .setWaitMillis(forLeader.millis())
         .setWaitBytes(forLeader.bytes())

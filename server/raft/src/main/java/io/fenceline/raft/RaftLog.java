@@ -91,6 +91,7 @@ public final class RaftLog implements ReplicatedLog {
   private final ReplicaDriver driver;
   private final Proposals proposals;
   private final Compactor compactor;
+  private final Candidacy candidacy;
   private final LeaderTransfer leaderTransfer;
   private final ServiceWatch service;
   private final MemberChanges changes;
@@ -185,7 +186,7 @@ public final class RaftLog implements ReplicatedLog {
             new RecoveryNode(jraft, peers, directory, timeout, trust, replica, acquaintance),
             millis);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
-    Candidacy candidacy = new Candidacy(options, driver::appliedIndex, millis);
+    candidacy = new Candidacy(options, driver::appliedIndex, millis);
     probes =
         new PeerProbes(
             self, options, jraft, peers, gate, mark, images, disk, timeout, replica, candidacy);
@@ -399,6 +400,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public void handOver(List<String> nodes) {
     leaderTransfer.offerTo(nodes);
+  }
+
+  @Override
+  public void followsOlderRelease(boolean follows) {
+    candidacy.followsOlderRelease(follows);
   }
 
   @Override

@@ -95,6 +95,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Hands the lead to one of these nodes, if this one leads and one is fit for it. */
   void handOver(List<String> nodes);
 
+  /** While that is so, this node would hand the lead back, and so its site does not attract it. */
+  default void followsOlderRelease(boolean follows) {}
+
   /** Stops, handing the lead to another node first. */
   @Override
   void close();

@@ -308,7 +308,8 @@ public record Receipt(
         counts,
         fenced,
         expiredHosts,
-        openWork,
+        // A component's name can tell which app, and so what about the patient, it concerned.
+        List.of(),
         absent,
         fullyGuardedIfCompact(),
         null,

@@ -24,12 +24,12 @@ public final class Issuers {
 
   /** If that changes anything, it signs out all who came through this issuer. */
   public CompletableFuture<Void> trust(String name, Issuer issuer) {
-    return client.act(Exchange.put(path(name), ApiProtocol.encode(issuer)), Route.HEALTHY);
+    return client.act(Exchange.put(path(name), ApiProtocol.encode(issuer)).once(), Route.HEALTHY);
   }
 
   /** Signs out all who came through it. Hosts that have enrolled keep their credentials. */
   public CompletableFuture<Void> remove(String name) {
-    return client.act(Exchange.of(HttpMethod.DELETE, path(name)), Route.HEALTHY);
+    return client.act(Exchange.of(HttpMethod.DELETE, path(name)).once(), Route.HEALTHY);
   }
 
   public CompletableFuture<Map<String, Issuer>> list() {

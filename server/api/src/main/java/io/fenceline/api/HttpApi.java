@@ -121,7 +121,9 @@ final class HttpApi implements AutoCloseable {
     Executor queries = pool("queries", 2);
     Executor administration = pool("administration", 2);
     Cosigning cosigning = new Cosigning(service, keys, history, pool("checkpoints", 1));
-    issuers = new TrustedIssuers(service, CredentialRecords.authorityOf(keys.credential()));
+    issuers =
+        new TrustedIssuers(
+            service, CredentialRecords.authorityOf(keys.credential()), keys.tokens());
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, replies, pool("revoke-batches", 2), meters).all(),
@@ -144,7 +146,7 @@ final class HttpApi implements AutoCloseable {
                 new SetAsideEndpoints(log, receipts, records, administration).all(),
                 new RestoreEndpoints(receipts).all(),
                 new RecoveryEndpoints(log, pool("recovery", 2)).all(),
-                new CredentialEndpoints(log, keys, records, administration).all(),
+                new CredentialEndpoints(log, keys, records, issuers, administration).all(),
                 new IssuerEndpoints(log, issuers, issuerCalls).all(),
                 new SignInEndpoints(log, issuers, keys.tokens(), records, issuerCalls).all(),
                 StaticFiles.all())

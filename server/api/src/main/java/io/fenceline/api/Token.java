@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import io.fenceline.log.Caller;
 import io.fenceline.protocol.CertificateTerms;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +30,10 @@ public record Token(
 
   public Token {
     roles = Set.copyOf(roles);
+  }
+
+  public Caller asCaller() {
+    return session == null ? new Caller(id) : new Caller(id, session.issuer, session.revision);
   }
 
   public boolean isEndless() {

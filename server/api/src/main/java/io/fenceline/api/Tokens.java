@@ -67,6 +67,11 @@ public final class Tokens {
     return ids.includes(id) || POOL_IDS.includes(id);
   }
 
+  /** The id of a pool that signs in. Every cluster makes the same one of these 32 hex digits. */
+  public static String poolId(String digits) {
+    return POOL_IDS.from(digits);
+  }
+
   /** The contents of a new key file. */
   static String newKey() {
     return KEY_HEADING + randomHex(32) + "\n";
@@ -126,7 +131,7 @@ public final class Tokens {
         now,
         lifetime,
         SESSION_VERSION,
-        (roles.contains(Role.JOIN) ? POOL_IDS : ids).from(digits),
+        roles.contains(Role.JOIN) ? poolId(digits) : ids.from(digits),
         encoded,
         namesOf(roles),
         apps.claim(),

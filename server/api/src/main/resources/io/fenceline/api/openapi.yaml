@@ -255,8 +255,9 @@ paths:
   /v1/consent-records/read:
     post:
       operationId: readConsentRecords
+      x-confined: true
       summary: What fenceline-fhir remembers of Consents, and revoke --file of its batches. Other programs have no use for it
-      description: The role revoke alone reaches only the keys that begin with `Revoke/`. Any of the roles reaches `Setting/zone`.
+      description: The role revoke alone reaches only the keys that begin with `Revoke/`. Any of the roles reaches `Setting/zone`. A confined token reaches only keys that begin with `Grant/`, and its apps have their own.
       security: [token: [grant], token: [revoke], token: [admin]]
       requestBody:
         required: true
@@ -291,6 +292,7 @@ paths:
   /v1/consent-records/write:
     post:
       operationId: writeConsentRecords
+      x-confined: true
       summary: Replaces each of those records that is still at the revision given
       description: A key that does not begin with `Revoke/` or `Grant/` needs both roles.
       security: [token: [grant], token: [revoke]]
@@ -1228,6 +1230,7 @@ paths:
     put:
       operationId: trustIssuer
       parameters:
+        - $ref: "#/components/parameters/once"
         - { name: name, in: path, required: true, schema: { type: string, pattern: "^[a-z0-9][a-z0-9-]{0,31}$" } }
       summary: Trust an issuer, or change it
       description: The node first fetches its addresses and its keys. A change signs out all who came through it.
@@ -1243,6 +1246,7 @@ paths:
     delete:
       operationId: removeIssuer
       parameters:
+        - $ref: "#/components/parameters/once"
         - { name: name, in: path, required: true, schema: { type: string, pattern: "^[a-z0-9][a-z0-9-]{0,31}$" } }
       summary: End the trust in an issuer, and sign out all who came through it
       security: [token: [admin]]

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Revocation;
@@ -107,6 +108,14 @@ class ConfinedTokenTest extends OnThreeNodes {
               " {'targets':[" + gone + "," + OTHER + "]}",
               " {'targets':[{'patient':'ann'}]}"));
     }
+    String file = "'" + ConsentRecord.OF_BULK_GRANTS + "file'";
+    String record = " {'records':[{'key':%s,'revision':0,'value':'%s'}]}";
+    http.post("/v1/consent-records/write", record.formatted(file, "secret"));
+    all.put(
+        "POST /v1/consent-records/read", Probe.of(" {'keys':[" + file + "]}", " {'keys':['ann']}"));
+    all.put(
+        "POST /v1/consent-records/write",
+        Probe.of(record.formatted(file, "own"), record.formatted("'ann'", "own")));
     all.put("POST /v1/calls", Probe.of(" 1 lookup " + OWN + "\n"));
     all.put(
         "POST /v1/holds",

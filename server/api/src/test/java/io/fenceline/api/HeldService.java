@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import io.fenceline.log.Caller;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -33,7 +34,7 @@ final class HeldService implements Service {
   volatile Map<String, String> settings = Map.of();
 
   @Override
-  public CompletableFuture<Answer> submit(Request request, String token) {
+  public CompletableFuture<Answer> submit(Request request, Caller caller) {
     return request.hasGroup() ? holdEach(request.getGroup()) : hold(request);
   }
 
@@ -128,7 +129,7 @@ final class HeldService implements Service {
   }
 
   @Override
-  public CompletableFuture<Reply> confirmTime(long trueMicros) {
+  public CompletableFuture<Reply> confirmTime(long trueMicros, Caller caller) {
     return noLeader();
   }
 

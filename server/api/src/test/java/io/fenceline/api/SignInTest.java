@@ -13,7 +13,10 @@ import io.fenceline.client.Issuer;
 import io.fenceline.client.Search;
 import io.fenceline.client.SignIn;
 import io.fenceline.client.Targets;
+import io.fenceline.log.Service;
+import io.fenceline.log.ledger.IssuerSetting;
 import io.fenceline.protocol.HostCertificates;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Receipt;
 import java.security.PublicKey;
 import java.time.Instant;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -166,6 +170,41 @@ class SignInTest extends OnThreeNodes {
         exchange(issuer.sign(issuer.claims("ada", "officers")), newAttempt()),
         401,
         "does not trust");
+  }
+
+  @Test
+  void aSecondNameForTheSameAudienceIsRefused() {
+    String twin =
+        "{'url':'%s','audience':'fenceline','rules':[{'claim':'sub','value':'a','roles':['admin']}]}";
+
+    assertRefused(http.send("PUT", "/v1/issuers/a", twin.formatted(issuer.url)), 400, "'corp' has");
+  }
+
+  @Test
+  void aSignInAtOneNameIsJudgedByThatName() throws Exception {
+    var wider = new Issuer(issuer.url, "other", List.of(group("officers", "admin")));
+    await(client.issuers().trust("a", wider));
+    SignIn.Device begun = await(client.issuers().begin("corp"));
+    issuer.approved =
+        issuer.sign(issuer.claims("ada", "officers").audience(List.of("other", "fenceline")));
+
+    assertThat(await(client.issuers().collect(begun)).name()).isEqualTo("corp:ada");
+    await(client.issuers().remove("a"));
+  }
+
+  @Test
+  void ofTwoChangesFromOneRevisionOnlyTheFirstIsMade() {
+    Service log = requireNonNull(cluster.servers.get(cluster.follower())).service();
+    log.catchUp().join();
+    IssuerSetting known = IssuerSetting.in(log.settings(), "corp");
+    List<Boolean> refused =
+        Stream.of("", known.json())
+            .map(json -> new IssuerSetting("corp", known.revision() + 1, known.authority(), json))
+            .map(next -> Request.newBuilder().setSetting(next.replacing(known)).build())
+            .map(change -> log.submit(change, "").join().hasRejection())
+            .toList();
+
+    assertThat(refused).containsExactly(false, true);
   }
 
   @Test

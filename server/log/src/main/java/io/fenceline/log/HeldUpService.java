@@ -32,7 +32,7 @@ record HeldUpService(ReplicatedLog.NodeView self) implements Service {
   }
 
   @Override
-  public CompletableFuture<Answer> submit(Request request, String token) {
+  public CompletableFuture<Answer> submit(Request request, Caller caller) {
     Rejection rejection = Requests.rejection(Rejection.Kind.KIND_UNAVAILABLE, why());
     return CompletableFuture.completedFuture(Answer.newBuilder().setRejection(rejection).build());
   }
@@ -103,7 +103,7 @@ record HeldUpService(ReplicatedLog.NodeView self) implements Service {
   }
 
   @Override
-  public CompletableFuture<Reply> confirmTime(long trueMicros) {
+  public CompletableFuture<Reply> confirmTime(long trueMicros, Caller caller) {
     return refused();
   }
 

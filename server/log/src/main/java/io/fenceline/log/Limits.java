@@ -78,7 +78,12 @@ public final class Limits {
           targets(Requests.targets(canonical), false);
         }
       }
-      case LOOKUP -> targets(request.getLookup().getTargetsList(), false);
+      case LOOKUP -> {
+        targets(request.getLookup().getTargetsList(), false);
+        if (request.getLookup().hasTrial()) {
+          check(Requests.tried(request));
+        }
+      }
       case PREVIEW -> targets(request.getPreview().getTargetsList(), true);
       case LIST -> {
         Texts.checkName("the patient", request.getList().getPatient());

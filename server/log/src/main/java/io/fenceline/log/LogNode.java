@@ -68,10 +68,12 @@ public final class LogNode implements Service, AutoCloseable {
   /** A setting whose key is this and a node's name says whose turn it is to add or remove it. */
   public static final String MEMBER_TURN = Ledger.MEMBER_TURN;
 
+  static final String MARK = "mark";
+
   /** Removes a setting that is never set. Its entry only marks a moment in the log. */
   private static final Call NO_OP =
       Call.newBuilder()
-          .setRequest(Request.newBuilder().setSetting(SettingRequest.newBuilder().setKey("mark")))
+          .setRequest(Request.newBuilder().setSetting(SettingRequest.newBuilder().setKey(MARK)))
           .build();
 
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -201,7 +203,7 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Answer> submit(Request request, String token) {
+  public CompletableFuture<Answer> submit(Request request, Caller caller) {
     try {
       Limits.check(request);
     } catch (IllegalArgumentException e) {
@@ -224,7 +226,7 @@ public final class LogNode implements Service, AutoCloseable {
       stamped.getLiftBuilder().setRequested(now());
     }
     return stalls
-        .watch(room.pass(Call.newBuilder().setRequest(stamped).setToken(token), this::call))
+        .watch(room.pass(caller.newCall().setRequest(stamped), this::call))
         .thenApply(reply ->
             reply.hasRejection()
                 ? Answer.newBuilder().setRejection(reply.getRejection()).build()
@@ -337,8 +339,8 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Reply> confirmTime(long trueMicros) {
-    return call(Call.newBuilder().setConfirmTime(trueMicros));
+  public CompletableFuture<Reply> confirmTime(long trueMicros, Caller caller) {
+    return call(caller.newCall().setConfirmTime(trueMicros));
   }
 
   @Override

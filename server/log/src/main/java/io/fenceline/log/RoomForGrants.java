@@ -37,10 +37,11 @@ final class RoomForGrants {
 
   CompletableFuture<Reply> pass(
       Call.Builder call, Function<Call.Builder, CompletableFuture<Reply>> log) {
-    if (!refuses || !call.getRequest().hasGrant()) {
+    boolean isTrial = call.getRequest().getLookup().hasTrial();
+    if (!refuses || !(isTrial || call.getRequest().hasGrant())) {
       return log.apply(call);
     }
-    Request request = call.getRequest();
+    Request request = isTrial ? Requests.tried(call.getRequest()) : call.getRequest();
     var lookup = LookupRequest.newBuilder().addAllTargets(Requests.targets(request));
     return log.apply(call.clone().setRequest(Request.newBuilder().setLookup(lookup)))
         .thenCompose(found ->
@@ -57,7 +58,8 @@ final class RoomForGrants {
     for (int i = 0; i < items.size(); i++) {
       long asked = items.get(i).getEndsMicros();
       long current = found.get(i).getEndsMicros();
-      if (found.get(i).getTicket().isEmpty()) {
+      // A trial names the epoch that follows a held withdrawal.
+      if (found.get(i).getTicket().isEmpty() || items.get(i).getEpoch() > found.get(i).getEpoch()) {
         addsAny |= items.get(i).getEpoch() >= found.get(i).getEpoch();
       } else if (asked != 0 && (current == 0 || asked < current)) {
         return true;

@@ -25,11 +25,13 @@ public interface Service {
   /**
    * Has the leader commit a request, or answer a read linearizably. Always completes normally,
    * within 2 s of going unanswered.
-   *
-   * @param token the id of the caller's token. A leader that serves the request has applied every
-   *     withdrawal that was confirmed before it, and refuses a withdrawn token.
    */
-  CompletableFuture<Answer> submit(Request request, String token);
+  CompletableFuture<Answer> submit(Request request, Caller caller);
+
+  /** The same for a caller who has not signed in through an issuer. */
+  default CompletableFuture<Answer> submit(Request request, String token) {
+    return submit(request, new Caller(token));
+  }
 
   /** Completes once {@link #settings} holds all that was committed before now. Fails after 2 s. */
   CompletableFuture<Void> catchUp();
@@ -112,5 +114,5 @@ public interface Service {
   CompletableFuture<Void> removeNode(String node, String turn);
 
   /** Ends a doubt about the time, unless the reply is a rejection. */
-  CompletableFuture<Reply> confirmTime(long trueMicros);
+  CompletableFuture<Reply> confirmTime(long trueMicros, Caller caller);
 }

@@ -75,7 +75,10 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
                 .orElseThrow(() -> INVALID.because("give the true time, as 'time'")))
         .compose(time ->
             call.await(
-                    log.service().confirmTime(TimeUnit.MILLISECONDS.toMicros(time.toEpochMilli())))
+                    log.service()
+                        .confirmTime(
+                            TimeUnit.MILLISECONDS.toMicros(time.toEpochMilli()),
+                            call.token().asCaller()))
                 .map(reply -> {
                   if (reply.hasRejection()) {
                     throw LogClient.refusal(reply.getRejection());

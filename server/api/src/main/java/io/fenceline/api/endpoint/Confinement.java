@@ -1,15 +1,20 @@
 package io.fenceline.api.endpoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.hash.Hashing;
 import io.fenceline.api.Apps;
 import io.fenceline.api.Token;
 import io.fenceline.api.http.Problems;
+import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.Hold;
 import io.fenceline.history.History;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.ConsentRow;
+import io.fenceline.protocol.pb.ConsentRows;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -52,6 +57,9 @@ public record Confinement(Service service, History history, Executor workers) {
           "POST /v1/searches",
           "POST /v1/watch",
           "POST /v1/affected",
+          // Only the records of files of grants, which are then kept apart for its apps.
+          "POST /v1/consent-records/read",
+          "POST /v1/consent-records/write",
           // These are for a store's owner alone.
           "GET /v1/stores/{name}",
           "POST /v1/erasures",
@@ -94,7 +102,7 @@ public record Confinement(Service service, History history, Executor workers) {
   CompletableFuture<Answer> submit(Token token, Request request) {
     Apps apps = token.apps();
     if (!apps.isConfined()) {
-      return service.submit(request, token.id());
+      return service.submit(request, token.asCaller());
     }
     targetsOf(token, request).forEach(target -> apps.require(target.getApp()));
     CompletableFuture<?> allowed =
@@ -102,21 +110,39 @@ public record Confinement(Service service, History history, Executor workers) {
             ? requireOwn(token, request.getLift().getHoldsList())
             : completedFuture(null);
     return allowed
-        .thenCompose(_ -> service.submit(marked(request), token.id()))
+        .thenCompose(_ -> service.submit(marked(apps, request), token.asCaller()))
         .thenApply(answer -> narrowed(apps, answer));
   }
 
   /** The ledger gives a confined token only a share of the limits that all apps have in common. */
-  private static Request marked(Request request) {
+  private static Request marked(Apps apps, Request request) {
     Request.Builder marked = request.toBuilder();
     if (request.hasGrant()) {
       marked.getGrantBuilder().setConfined(true);
+    } else if (request.getLookup().hasTrial()) {
+      marked.getLookupBuilder().getTrialBuilder().setConfined(true);
     } else if (request.hasHold()) {
       marked.getHoldBuilder().setConfined(true);
     } else if (request.getRevoke().hasBar()) {
       marked.getRevokeBuilder().getBarBuilder().setConfined(true);
+    } else if (request.hasReadConsents()) {
+      keepApart(apps, marked.getReadConsentsBuilder());
+    } else if (request.hasWriteConsents()) {
+      keepApart(apps, marked.getWriteConsentsBuilder());
     }
     return marked.build();
+  }
+
+  /** Any other record is about all apps, or decides what its next reader revokes. */
+  private static void keepApart(Apps apps, ConsentRows.Builder rows) {
+    for (ConsentRow.Builder row : rows.getRowsBuilderList()) {
+      if (!row.getKey().startsWith(ConsentRecord.OF_BULK_GRANTS)) {
+        throw apps.refuse("and all callers share that record");
+      }
+      String own = String.join("\0", apps.names()) + "\0\0" + row.getKey();
+      row.setKey(
+          ConsentRecord.OF_BULK_GRANTS + "confined/" + Hashing.sha256().hashString(own, UTF_8));
+    }
   }
 
   private static Stream<Target> targetsOf(Token token, Request request) {
@@ -131,6 +157,8 @@ public record Confinement(Service service, History history, Executor workers) {
       case LIST -> Stream.of(request.getList()).filter(target -> !target.getApp().isEmpty());
       // Only a renewal sets anything, and the others' answers are narrowed.
       case SETTING, SYNC, LIFT, LIST_HOLDS -> Stream.empty();
+      // Their keys are made the token's own.
+      case READ_CONSENTS, WRITE_CONSENTS -> Stream.empty();
       // A store belongs to a token's name, and to no app.
       case STORE, ERASURES -> Stream.empty();
       default -> throw token.apps().refuse("and this request concerns all apps");
@@ -151,7 +179,7 @@ public record Confinement(Service service, History history, Executor workers) {
   private CompletableFuture<Void> requireOwn(Token token, List<Long> holds) {
     Request sync = Request.newBuilder().setSync(SyncRequest.getDefaultInstance()).build();
     return service
-        .submit(sync, token.id())
+        .submit(sync, token.asCaller())
         .thenCompose(now -> {
           if (now.hasRejection()) {
             throw LogClient.refusal(now.getRejection());

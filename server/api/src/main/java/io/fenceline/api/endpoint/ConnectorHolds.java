@@ -92,13 +92,16 @@ record ConnectorHolds(LogClient log, Executor workers) {
             () -> GrantEndpoints.lookups(closing).setCallKey(request.get().getCallKey()))
         // The repeat of a key is no new consent.
         .compose(found ->
-            found.getRepeated() ? Future.succeededFuture(false) : close(call, closing, found))
+            found.getRepeated()
+                ? Future.succeededFuture(false)
+                : close(call, items, closing, found))
         .compose(closedAny ->
-            closedAny ? giveWay(call, closing, request).mapEmpty() : Future.succeededFuture());
+            closedAny ? giveWay(call, items, request).mapEmpty() : Future.succeededFuture());
   }
 
   /** Yields whether it closed any. */
-  private Future<Boolean> close(ApiCall call, List<GrantItem> items, Answer found) {
+  private Future<Boolean> close(
+      ApiCall call, List<GrantItem> all, List<GrantItem> items, Answer found) {
     Set<Long> lifts = new LinkedHashSet<>();
     Set<Long> revokes = new LinkedHashSet<>();
     long newestUnnamed = 0;
@@ -112,10 +115,14 @@ record ConnectorHolds(LogClient log, Executor workers) {
         }
       }
     }
+    if (lifts.isEmpty() && revokes.isEmpty()) {
+      return Future.succeededFuture(false);
+    }
     return call.requireSentAfter(newestUnnamed, MAY_BE_LATE)
+        .compose(_ -> GrantEndpoints.tryOut(log, workers, call, all))
         .compose(_ -> close(call, revokes, true))
         .compose(_ -> close(call, lifts, false))
-        .map(!lifts.isEmpty() || !revokes.isEmpty());
+        .map(true);
   }
 
   private Future<?> close(ApiCall call, Set<Long> holds, boolean revoke) {

@@ -18,6 +18,7 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
+import io.fenceline.api.signin.TrustedIssuers;
 import io.fenceline.client.Enrolment;
 import io.fenceline.client.IssuedToken;
 import io.fenceline.client.KnownHost;
@@ -48,7 +49,11 @@ import org.slf4j.LoggerFactory;
 
 /** Renewing a token, enrolling a host, and withdrawing either. None needs the authority's key. */
 public record CredentialEndpoints(
-    LogClient log, NodeKeys keys, CredentialRecords records, Executor workers) {
+    LogClient log,
+    NodeKeys keys,
+    CredentialRecords records,
+    TrustedIssuers issuers,
+    Executor workers) {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialEndpoints.class);
   private static final long JOIN_SECONDS = Duration.ofHours(1).toSeconds();
   private static final long MAX_JOIN_SECONDS = Duration.ofDays(1).toSeconds();
@@ -102,8 +107,9 @@ public record CredentialEndpoints(
         SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + id).setValue(call.token().name());
     return log.submit(call, Request.newBuilder().setSetting(setting))
         .compose(_ -> isIssued(id) ? Future.succeededFuture() : log.catchUp(call))
-        .map(_ -> {
-          if (isIssued(id)) {
+        .compose(_ -> call.offload(workers, () -> isIssued(id) || issuers.hasPool(id)))
+        .map(known -> {
+          if (known) {
             return AdminEndpoints.done(call, "withdrew " + id);
           }
           LOG.atWarn().addKeyValue("by", call.token()).log("Barred the unknown id {}", id);
@@ -117,7 +123,7 @@ public record CredentialEndpoints(
   private boolean isIssued(String id) {
     boolean isChecked =
         id.length() == 32
-            ? keys.tokens().mayHaveIssued(id)
+            ? keys.tokens().ids().includes(id)
             : Authority.ids(keys.credential().authority()).includes(id);
     return isChecked || records.find(id).isPresent() || records.tokenEnd(id).isPresent();
   }

@@ -25,6 +25,7 @@ import io.fenceline.client.HeldBy;
 import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.log.ledger.DoubtedEnds;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -229,6 +230,16 @@ public record GrantEndpoints(LogClient log, Executor workers) {
 
   private static @Nullable Instant time(long millis) {
     return millis == 0 ? null : Instant.ofEpochMilli(millis);
+  }
+
+  /**
+   * Fails if the log would refuse these items whole. That must be known before any of them closes a
+   * hold, which takes an entry of its own.
+   */
+  static Future<Answer> tryOut(
+      LogClient log, Executor workers, ApiCall call, List<GrantItem> items) {
+    UnaryOperator<Request.Builder> once = LogClient.once(call);
+    return log.submit(call, workers, () -> once.apply(Requests.trialOf(items)));
   }
 
   static Request.Builder grants(List<GrantItem> items) {

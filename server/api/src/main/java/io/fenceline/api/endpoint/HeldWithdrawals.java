@@ -37,17 +37,21 @@ record HeldWithdrawals(LogClient log, Executor workers) {
       return Future.succeededFuture(items);
     }
     return log.submit(call, workers, () -> GrantEndpoints.lookups(later))
-        .compose(found -> revokedAmong(call, later, found))
-        .map(revoked ->
-            items.stream()
-                .map(item ->
-                    revoked.contains(item.getAfter())
-                        ? item.toBuilder().setEpoch(item.getEpoch() + 1).build()
-                        : item)
-                .toList());
+        .compose(found -> revokedAmong(call, items, later, found))
+        .map(revoked -> past(revoked, items));
   }
 
-  private Future<Set<Long>> revokedAmong(ApiCall call, List<GrantItem> items, Answer found) {
+  private static List<GrantItem> past(Set<Long> revoked, List<GrantItem> items) {
+    return items.stream()
+        .map(item ->
+            revoked.contains(item.getAfter())
+                ? item.toBuilder().setEpoch(item.getEpoch() + 1).build()
+                : item)
+        .toList();
+  }
+
+  private Future<Set<Long>> revokedAmong(
+      ApiCall call, List<GrantItem> all, List<GrantItem> items, Answer found) {
     Set<Long> due = new LinkedHashSet<>();
     Set<Long> gone = new LinkedHashSet<>();
     for (int i = 0; i < items.size(); i++) {
@@ -66,8 +70,13 @@ record HeldWithdrawals(LogClient log, Executor workers) {
     asking.getLiftBuilder().setRank(0);
     return revokedBy(call, asking)
         .compose(earlier ->
-            revokedBy(call, DueWithdrawals.closing(due, true, "consent was given anew"))
-                .map(now -> Set.copyOf(Sets.union(earlier, now))));
+            due.isEmpty()
+                ? Future.succeededFuture(earlier)
+                : GrantEndpoints.tryOut(log, workers, call, past(Sets.union(earlier, due), all))
+                    .compose(_ ->
+                        revokedBy(
+                            call, DueWithdrawals.closing(due, true, "consent was given anew")))
+                    .map(now -> Set.copyOf(Sets.union(earlier, now))));
   }
 
   private Future<Set<Long>> revokedBy(ApiCall call, Request.Builder closing) {

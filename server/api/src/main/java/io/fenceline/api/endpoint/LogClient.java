@@ -57,21 +57,24 @@ public record LogClient(Service service, Confinement confinement) {
    * with another request is another call.
    */
   static UnaryOperator<Request.Builder> once(ApiCall call) {
+    return keyOf(call).isEmpty()
+        ? request -> request
+        : request -> request.setCallKey(callKey(call, "", request.build().toByteArray()));
+  }
+
+  /**
+   * The same mark for a call whose request depends on the state, and so differs between its copies.
+   * It is empty if the call has no key.
+   */
+  public static ByteString callKey(ApiCall call, String operation, byte[] body) {
     String key = keyOf(call);
-    String caller = call.token().name() + '\0' + key + '\0';
-    return request ->
-        key.isEmpty()
-            ? request
-            : request.setCallKey(
-                ByteString.copyFrom(
-                    Hashing.sha256()
-                        .newHasher()
-                        .putString(caller, UTF_8)
-                        .putBytes(request.build().toByteArray())
-                        .hash()
-                        .asBytes(),
-                    0,
-                    CALL_KEY_BYTES));
+    if (key.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    String caller = call.token().name() + '\0' + key + '\0' + operation;
+    byte[] hash =
+        Hashing.sha256().newHasher().putString(caller, UTF_8).putBytes(body).hash().asBytes();
+    return ByteString.copyFrom(hash, 0, CALL_KEY_BYTES);
   }
 
   /** Makes a large request, and hands it to the log, without using the event loop. */

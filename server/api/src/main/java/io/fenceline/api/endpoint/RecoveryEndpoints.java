@@ -4,6 +4,7 @@ import static io.fenceline.client.Problem.Kind.INVALID;
 
 import com.google.common.base.Strings;
 import io.fenceline.api.Role;
+import io.fenceline.api.http.AccessLog;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
@@ -174,6 +175,7 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
   }
 
   private Future<Reply> list(ApiCall call) {
+    AccessLog.look(call, "the recovered grants");
     RecoveredQuery.Builder query =
         RecoveredQuery.newBuilder().setUnconfirmed(isSet(call, "unconfirmed"));
     boolean mayLookUp =

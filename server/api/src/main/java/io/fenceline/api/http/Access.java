@@ -72,6 +72,9 @@ public record Access(Tokens tokens, Service service, CredentialReport report, Ac
    * node that was paused or cut off cannot tell by itself what it has missed.
    */
   Future<Reply> serve(Endpoint endpoint, ApiCall call) {
+    if (call.hasToken()) {
+      call.checkAfterBody(() -> refuseIfEnded(call.token()));
+    }
     Future<Reply> reply = Future.succeededFuture(call).compose(endpoint.handler());
     return endpoint.kind().needsMajority()
         ? reply.compose(ready -> confirm(call).map(ready))

@@ -34,6 +34,7 @@ public final class ApiCall {
   private final boolean keepsConnection;
   private final long arrivedNanos = Clock.system().bootNanos();
   private final long sentAfter;
+  private Runnable afterBody = () -> {};
   private RequestKind kind;
   private Shares.Account ownPermits;
   private int permits = 1;
@@ -167,7 +168,17 @@ public final class ApiCall {
 
   /** Reads the body, within the limits on size and time. Call it before the handler returns. */
   public Future<byte[]> body() {
-    return transport.body(kind, this::reserveBody);
+    return transport
+        .body(kind, this::reserveBody)
+        .map(body -> {
+          afterBody.run();
+          return body;
+        });
+  }
+
+  /** A body may take minutes, so what was checked at the head is checked again. */
+  void checkAfterBody(Runnable check) {
+    afterBody = check;
   }
 
   private void reserveBody(int bytes) {

@@ -4,14 +4,14 @@ import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.ByteString;
 import io.fenceline.api.Role;
 import io.fenceline.api.endpoint.AdminEndpoints;
 import io.fenceline.api.endpoint.LogClient;
@@ -20,6 +20,7 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Issuer;
+import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SyncRequest;
 import io.vertx.core.Future;
@@ -33,13 +34,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Trusting, listing and removing issuers. */
 public record IssuerEndpoints(LogClient log, TrustedIssuers issuers, Executor workers) {
-  /** A key that is misspelt, such as {@code app}, must not widen a rule. */
+  /** A key that is misspelt, such as {@code app}, must not widen a rule. Nor may a null. */
   private static final ObjectMapper STRICT =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
           .build();
 
   public List<Endpoint> all() {
@@ -65,20 +65,26 @@ public record IssuerEndpoints(LogClient log, TrustedIssuers issuers, Executor wo
   private Future<Reply> trust(ApiCall call) {
     String name = nameIn(call);
     return call.body()
-        .compose(body -> confirmed(call).map(body))
-        .compose(body -> call.offload(workers, () -> discover(read(body))))
-        .compose(found -> change(call, name, found, "trusted the issuer "));
+        .compose(body -> {
+          ByteString key = LogClient.callKey(call, "trust " + name, body);
+          return confirmed(call)
+              .compose(_ -> call.offload(workers, () -> discover(name, read(body))))
+              .compose(found -> change(call, key, name, found));
+        })
+        .map(_ -> AdminEndpoints.done(call, "trusted the issuer " + name));
   }
 
   private Future<Reply> remove(ApiCall call) {
     String name = nameIn(call);
+    ByteString key = LogClient.callKey(call, "remove " + name, new byte[0]);
     return confirmed(call)
         .compose(_ -> {
           if (!issuers.wasEverTrusted(name)) {
             throw NOT_FOUND.because("no issuer has had that name");
           }
-          return change(call, name, null, "removed the issuer ");
-        });
+          return change(call, key, name, null);
+        })
+        .map(_ -> AdminEndpoints.done(call, "removed the issuer " + name));
   }
 
   /** The majority has shown that the caller's token is good, and this node has caught up. */
@@ -87,14 +93,15 @@ public record IssuerEndpoints(LogClient log, TrustedIssuers issuers, Executor wo
         .compose(_ -> log.catchUp(call));
   }
 
-  private Future<Reply> change(ApiCall call, String name, @Nullable Registration to, String done) {
+  private Future<Answer> change(
+      ApiCall call, ByteString key, String name, @Nullable Registration to) {
     return log.catchUp(call)
         .compose(_ -> {
+          // A leader of release 0.6.0 does not check this.
           TrustedIssuers.refuseIfSignedOut(log.service(), call.token());
-          Request.Builder change = issuers.change(name, to);
-          return change == null ? Future.succeededFuture() : log.submit(call, change);
-        })
-        .map(_ -> AdminEndpoints.done(call, done + name));
+          return log.submit(
+              call, Request.newBuilder().setSetting(issuers.change(name, to)).setCallKey(key));
+        });
   }
 
   private static String nameIn(ApiCall call) {
@@ -106,11 +113,14 @@ public record IssuerEndpoints(LogClient log, TrustedIssuers issuers, Executor wo
 
   private static Issuer read(byte[] body) {
     try {
-      Issuer issuer = STRICT.readValue(body, Issuer.class);
-      if (issuer == null) {
+      JsonNode given = STRICT.readTree(body);
+      if (!given.isObject()) {
         throw INVALID.because("the body must be a JSON object");
       }
-      return issuer;
+      if (holdsNull(given)) {
+        throw INVALID.because("that is no issuer: it holds a null; leave out what has no value");
+      }
+      return STRICT.treeToValue(given, Issuer.class);
     } catch (JsonProcessingException e) {
       throw INVALID.because("that is no issuer: " + e.getOriginalMessage());
     } catch (IOException _) {
@@ -118,9 +128,14 @@ public record IssuerEndpoints(LogClient log, TrustedIssuers issuers, Executor wo
     }
   }
 
-  private static Registration discover(Issuer issuer) {
+  private static boolean holdsNull(JsonNode json) {
+    return json.isNull() || json.valueStream().anyMatch(IssuerEndpoints::holdsNull);
+  }
+
+  private Registration discover(String name, Issuer issuer) {
+    issuers.refuseTwin(name, issuer);
     try {
-      return Registration.discover(issuer);
+      return Registration.discover(issuer, issuers.tokenKey);
     } catch (IllegalArgumentException e) {
       throw INVALID.because(String.valueOf(e.getMessage()));
     } catch (IOException e) {

@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param device where a person's sign-in begins, if people can sign in there
  * @param tokens where it is collected
+ * @param tokenKey names the cluster's token key of that time. Release 0.6.0 kept none.
  */
-record Registration(Issuer issuer, URI keys, @Nullable URI device, @Nullable URI tokens) {
+record Registration(
+    Issuer issuer,
+    URI keys,
+    @Nullable URI device,
+    @Nullable URI tokens,
+    @Nullable String tokenKey) {
   /** A setting also holds its format and its revision. */
   private static final int MAX_BYTES = Limits.SETTING_BYTES - 32;
 
@@ -30,14 +36,14 @@ record Registration(Issuer issuer, URI keys, @Nullable URI device, @Nullable URI
    *
    * @throws IllegalArgumentException if it could never work
    */
-  static Registration discover(Issuer issuer) throws IOException {
+  static Registration discover(Issuer issuer, String tokenKey) throws IOException {
     Rules.check(issuer);
     boolean hasPeople = issuer.rules().stream().anyMatch(rule -> rule.pool() == null);
     try (Provider provider = new Provider(issuer.authority())) {
       Registration found =
           issuer.keys() != null && !hasPeople
-              ? new Registration(issuer, secure("keys", issuer.keys()), null, null)
-              : describedBy(provider, issuer, hasPeople);
+              ? new Registration(issuer, secure("keys", issuer.keys()), null, null, tokenKey)
+              : describedBy(provider, issuer, hasPeople, tokenKey);
       checkArgument(
           found.json().getBytes(UTF_8).length <= MAX_BYTES,
           "an issuer may take %s bytes with its rules and its authority; trust it under several names, each with an audience of its own",
@@ -52,8 +58,8 @@ record Registration(Issuer issuer, URI keys, @Nullable URI device, @Nullable URI
     }
   }
 
-  private static Registration describedBy(Provider provider, Issuer issuer, boolean hasPeople)
-      throws IOException {
+  private static Registration describedBy(
+      Provider provider, Issuer issuer, boolean hasPeople, String tokenKey) throws IOException {
     String base = issuer.url().replaceFirst("/$", "");
     JsonNode described = provider.get(secure("url", base + "/.well-known/openid-configuration"));
     String own = described.path("issuer").asText();
@@ -67,8 +73,9 @@ record Registration(Issuer issuer, URI keys, @Nullable URI device, @Nullable URI
             issuer,
             keys,
             secure("sign-ins", device),
-            secure("tokens", described.path("token_endpoint").asText()))
-        : new Registration(issuer, keys, null, null);
+            secure("tokens", described.path("token_endpoint").asText()),
+            tokenKey)
+        : new Registration(issuer, keys, null, null, tokenKey);
   }
 
   private static URI secure(String what, String address) {

@@ -104,13 +104,18 @@ public record SignInEndpoints(
           if (fields.requiredText("attempt").length() < LEAST_ATTEMPT_LENGTH) {
             throw INVALID.because("'attempt' must be a secret of 16 characters or more");
           }
-          return exchange(call, fields.requiredText("token"), fields.requiredText("attempt"));
+          return exchange(
+              call,
+              fields.text("issuer"),
+              fields.requiredText("token"),
+              fields.requiredText("attempt"));
         });
   }
 
   /** The first attempt is recorded, so that a copy of a token which has been used earns nothing. */
-  private Future<Reply> exchange(ApiCall call, String issuersToken, String attempt) {
-    return call.offload(workers, () -> check(issuersToken))
+  private Future<Reply> exchange(
+      ApiCall call, Optional<String> name, String issuersToken, String attempt) {
+    return call.offload(workers, () -> check(name, issuersToken))
         .compose(passed -> {
           // Under another token key a repeat would get another id, which nobody has withdrawn.
           String under = passed.revision() + " " + tokens.ids().issuer();
@@ -142,10 +147,10 @@ public record SignInEndpoints(
     return Reply.json(new SignIn(issued, token.name(), roles, false));
   }
 
-  private Passed check(String issuersToken) {
+  private Passed check(Optional<String> name, String issuersToken) {
     try {
       SignedJWT signed = SignedJWT.parse(issuersToken);
-      Trusted trusted = issuerOf(signed.getJWTClaimsSet());
+      Trusted trusted = issuerOf(name, signed.getJWTClaimsSet());
       JWTClaimsSet verified = trusted.tokens().verify(issuersToken);
       JsonNode claims = JSON.valueToTree(verified.toJSONObject());
       // Without the signature, which can be spelt in several ways.
@@ -167,9 +172,10 @@ public record SignInEndpoints(
     }
   }
 
-  private Trusted issuerOf(JWTClaimsSet unverified) {
+  private Trusted issuerOf(Optional<String> name, JWTClaimsSet unverified) {
     List<Trusted> named =
         issuers.all().stream()
+            .filter(each -> name.map(each.name()::equals).orElse(true))
             .filter(each -> each.issuer().url().equals(unverified.getIssuer()))
             .toList();
     return named.stream()
@@ -231,7 +237,12 @@ public record SignInEndpoints(
 
   private Future<Reply> collect(ApiCall call, Optional<String> name, String deviceCode) {
     call.become(RequestKind.APPROVAL);
-    return call.offload(workers, () -> poll(forPeople(name), deviceCode))
+    return call.offload(workers, () -> forPeople(name))
+        .compose(at -> collect(call, at, deviceCode));
+  }
+
+  private Future<Reply> collect(ApiCall call, Trusted at, String deviceCode) {
+    return call.offload(workers, () -> poll(at, deviceCode))
         .compose(polled -> {
           String error = polled.path("error").asText();
           if (error.equals("authorization_pending") || error.equals("slow_down")) {
@@ -244,7 +255,8 @@ public record SignInEndpoints(
                     ? "the issuer gave no ID token; its 'scopes' must include openid"
                     : "the issuer says %s; begin again".formatted(polled.path("error")));
           }
-          return exchange(call, polled.path("id_token").asText(), deviceCode);
+          return exchange(
+              call, Optional.of(at.name()), polled.path("id_token").asText(), deviceCode);
         });
   }
 
@@ -284,7 +296,7 @@ public record SignInEndpoints(
     return chosen.getFirst();
   }
 
-  private static String digest(String text) {
+  static String digest(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 32);
   }
 }

@@ -7,6 +7,7 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
+import io.fenceline.log.ledger.IssuerSetting;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
@@ -245,7 +246,7 @@ public final class Core {
               "nothing was done, since the leader's release knows neither holds nor bars"));
     } else if (!versions.readsCallsAlike(knownLeader)
         || keyIsMisread
-        || (versions.isBefore(knownLeader, 8) && Requests.concernsStores(call.getRequest()))) {
+        || (versions.isBefore(knownLeader, 8) && Requests.needsVersion8(call.getRequest()))) {
       reply.accept(
           Calls.unavailable(
               "this node is newer than its leader, " + knownLeader + ", so ask that"));
@@ -299,6 +300,7 @@ public final class Core {
             own -> versions.send(knownLeader, PeerMessage.newBuilder().setMeasured(own)),
             nowNanos);
       }
+      log.followsOlderRelease(versions.isOlder(knownLeader));
       calls.expire(nowNanos);
     }
   }
@@ -377,6 +379,15 @@ public final class Core {
     }
     if (ledger.withdrawn(call.getToken())) {
       reply.accept(Calls.rejected(Rejection.Kind.KIND_WITHDRAWN, "the token has been withdrawn"));
+      return;
+    }
+    if (!call.getIssuer().isEmpty()
+        && IssuerSetting.in(ledger.settings(), call.getIssuer())
+            .hasSignedOut(call.getIssuerRevision())) {
+      reply.accept(
+          Calls.rejected(
+              Rejection.Kind.KIND_WITHDRAWN,
+              "the token's issuer has been changed or removed; sign in again"));
       return;
     }
     switch (call.getKindCase()) {

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -168,6 +169,23 @@ final class Grants {
         .setAppRevoked(apps.wholeRevokes(app) > 0);
   }
 
+  /** Why {@link #grant} would refuse it whole, unless only for a moment. It changes nothing. */
+  Optional<Rejection> tryOut(Request request, ReadAhead ahead) {
+    List<Target> targets = Requests.targets(request);
+    Patients patients = new Patients(rows, targets, ahead, Patient::read);
+    long micros = head.getLastOrderedMicros();
+    Moment last = Moment.newBuilder().setEarliestMicros(micros).setLatestMicros(micros).build();
+    try {
+      checkRoom(patients, targets, request.getGrant().getConfined());
+      if (request.getCallKey().isEmpty()) {
+        requireNoMoveUndone(patients, request.getGrant().getItemsList(), last);
+      }
+      return Optional.empty();
+    } catch (Rejected e) {
+      return Optional.of(e.rejection());
+    }
+  }
+
   /** Returns each item's state if {@code answered}, and otherwise nothing. */
   List<GrantState> grant(
       Request request, ReadAhead ahead, Moment ordered, CallRow.Builder outcome, boolean answered)
@@ -175,10 +193,7 @@ final class Grants {
     List<GrantItem> items = request.getGrant().getItemsList();
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets, ahead, Patient::read);
-    if (request.getGrant().getConfined()) {
-      AppShares.requireRoom(epochs, patients, targets);
-    }
-    checkRoom(patients, targets);
+    checkRoom(patients, targets, request.getGrant().getConfined());
     ends.admit(
         IntStream.range(0, items.size())
             .boxed()
@@ -385,7 +400,11 @@ final class Grants {
   }
 
   /** Counts what the whole request would add, so that it passes no limit by any amount. */
-  private void checkRoom(Patients patients, List<Target> targets) throws Rejected {
+  private void checkRoom(Patients patients, List<Target> targets, boolean confined)
+      throws Rejected {
+    if (confined) {
+      AppShares.requireRoom(epochs, patients, targets);
+    }
     record Growth(Set<List<String>> grants, int scopeBytes) {}
     Map<Patient, Growth> growths = new HashMap<>();
     Set<String> newApps = new HashSet<>();

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.fenceline.base.CellValues;
+import io.fenceline.base.Texts;
 import io.fenceline.log.Limits;
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Applies requests to hold and to lift. A hold's id is its position, which is never used again, and
@@ -41,6 +43,7 @@ record HoldRequests(
     EndDates ends,
     RequestCosts costs) {
 
+  private static final int FIRST_VERSION_OF_PLACES_APART = 9;
   private static final int FIRST_VERSION_OF_WHOLE_PLACES = 8;
   private static final int FIRST_VERSION_OF_KEPT_PLACES = 7;
 
@@ -180,13 +183,18 @@ record HoldRequests(
           i -> targets.get(i).getPatient().isEmpty() ? holds.ofApps() : patients.of(i).holds());
     }
     holds.requireRoomForApps(added.count(""));
+    Map<Patient, Long> kept = new HashMap<>();
     for (int i = 0; i < targets.size(); i++) {
       String patient = targets.get(i).getPatient();
-      if (!patient.isEmpty()
-          && patients.of(i).holdCount() + added.count(patient) > Limits.HOLDS_PER_PATIENT
+      int excess =
+          patient.isEmpty()
+              ? 0
+              : patients.of(i).holdCount() + added.count(patient) - Limits.HOLDS_PER_PATIENT;
+      if (excess > 0
           && !isOfDoubtedEnds(request)
           && !hasKeptPlace(request, patients.of(i))
-          && !hasPlaceAsAWhole(request, patients.of(i))) {
+          && !hasPlaceAsAWhole(request, patients.of(i))
+          && excess > kept.computeIfAbsent(patients.of(i), this::inKeptPlaces)) {
         throw Grants.full(i, "a patient can have " + Limits.HOLDS_PER_PATIENT + " open holds");
       }
       boolean mustHold =
@@ -223,6 +231,23 @@ record HoldRequests(
         && epochs.find(patient, grant).stream().map(patient::get).anyMatch(epochs::isLive)
         && patient.holds().ofConnectorsOn(grant.getApp(), grant.getScope())
             < Limits.CONNECTORS_HOLDS_PER_GRANT;
+  }
+
+  /** Those holds are outside a confined token's share, so they must take no room from others. */
+  private long inKeptPlaces(Patient patient) {
+    Epochs epochs = cells.epochs();
+    if (RowsVersion.entries(epochs.head()) < FIRST_VERSION_OF_PLACES_APART) {
+      return 0;
+    }
+    return IntStream.range(0, patient.size())
+        .mapToObj(patient::get)
+        .mapToLong(grant ->
+            patient
+                .holds()
+                .ofConnectorsOn(
+                    Texts.canonical(epochs.apps().get(grant.getApp()).name), grant.getScope()))
+        .map(count -> Math.min(count, Limits.CONNECTORS_HOLDS_PER_GRANT))
+        .sum();
   }
 
   /** No app's holds may keep an operator from stopping all of a patient's access. */

@@ -314,6 +314,9 @@ public final class Ledger {
     } else if (request.hasLookup()) {
       answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList(), ahead));
       answer.setRepeated(calls.earlier(request) != null);
+      if (request.getLookup().hasTrial()) {
+        grants.tryOut(Requests.tried(request), ahead).ifPresent(answer::setRejection);
+      }
     } else if (request.hasList() && grants.isEnding(request.getList())) {
       answer.setRejection(EndDates.STILL_ENDING);
     } else if (request.hasList()) {

@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.ConfirmItem;
 import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -49,9 +51,11 @@ public final class Requests {
         || request.getRevoke().hasBar();
   }
 
-  /** Whether a node of a release before 0.6.0 would take it for an empty request. */
-  public static boolean concernsStores(Request request) {
-    return request.hasStore() || request.hasErasures();
+  /** Whether a node of a release before 0.6.0 would pass over all or part of it. */
+  public static boolean needsVersion8(Request request) {
+    return request.hasStore()
+        || request.hasErasures()
+        || request.getListHolds().getClosedOfCount() > 0;
   }
 
   /** Whether it changes nothing, and so needs no log entry. */
@@ -65,6 +69,29 @@ public final class Requests {
         || request.getConfirm().getPreview()
         || (request.hasErasures() && !request.getErasures().getProve())
         || request.hasSync();
+  }
+
+  /** A lookup that is refused if this request to grant would be refused whole. */
+  public static Request.Builder trialOf(List<GrantItem> items) {
+    Request.Builder request = Request.newBuilder();
+    LookupRequest.Builder lookup = request.getLookupBuilder();
+    for (GrantItem item : items) {
+      lookup
+          .addTargets(item.getTarget())
+          .getTrialBuilder()
+          .addItems(item.toBuilder().clearTarget());
+    }
+    return request;
+  }
+
+  /** The request to grant that such a lookup tries. */
+  public static Request tried(Request trial) {
+    LookupRequest lookup = trial.getLookup();
+    GrantRequest.Builder grant = lookup.getTrial().toBuilder();
+    for (int i = 0; i < grant.getItemsCount(); i++) {
+      grant.getItemsBuilder(i).setTarget(lookup.getTargets(i));
+    }
+    return trial.toBuilder().setGrant(grant).build();
   }
 
   public static List<Target> targets(Request request) {

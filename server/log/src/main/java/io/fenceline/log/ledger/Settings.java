@@ -13,6 +13,8 @@ final class Settings {
   /** Older entries have a limit, as the releases that wrote them did. */
   private static final int FIRST_VERSION_WITHOUT_LIMIT = 5;
 
+  private static final int FIRST_VERSION_OF_REVISIONS = 9;
+
   private final Rows rows;
   private final Map<String, String> values = new ConcurrentHashMap<>();
   private final AtomicInteger withdrawals = new AtomicInteger();
@@ -44,11 +46,23 @@ final class Settings {
     rows.delete(Rows.key(Rows.SETTING, key));
   }
 
+  private boolean isOvertaken(SettingRequest setting) {
+    String present = values.getOrDefault(setting.getKey(), "");
+    String expected = setting.getReplaces();
+    return setting.hasReplaces()
+        && !(expected.isEmpty() ? present.isEmpty() : present.startsWith(expected));
+  }
+
   /** An empty value removes the setting. */
   void set(SettingRequest setting, int entryVersion) throws Rejected {
     byte[] key = Rows.key(Rows.SETTING, setting.getKey());
     if (setting.getIfAbsent() && values.containsKey(setting.getKey())) {
       return;
+    }
+    if (entryVersion >= FIRST_VERSION_OF_REVISIONS && isOvertaken(setting)) {
+      throw new Rejected(
+          Rejection.Kind.KIND_OVERLOADED,
+          "nothing was done, since another change of that setting came first; send it again");
     }
     if (setting.getValue().isEmpty()) {
       remove(setting.getKey());

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.fenceline.cli.bulk.GrantedBatches.Batch;
 import io.fenceline.cli.bulk.GrantedBatches.Owed;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -99,7 +101,7 @@ public final class BulkGrant {
     Map<Integer, Instant> named = new HashMap<>(before.named());
     for (int i = 0; i < results.size(); i++) {
       Result result = results.get(i);
-      if (result.status() == RowStatus.HELD) {
+      if (result.status() == RowStatus.HELD || result.status() == RowStatus.NO_ROOM) {
         held.set(i, before.isNew(i));
       } else if (result.status() != RowStatus.ENDS_EARLIER) {
         named.remove(i);
@@ -173,9 +175,42 @@ public final class BulkGrant {
     return BatchSplitter.call(
         grants,
         part ->
-            client
-                .grantBatch(part, rowReport.reportsEachRow(), CLOSED_HOLDS, key)
-                .thenCompose(granted -> pastStaleHolds(granted, part)));
+            grant(part, key)
+                .exceptionallyCompose(failure ->
+                    failure.getCause() instanceof FencelineException refusal
+                            && refusal.problem().lacksRoom()
+                        ? onlyLive(
+                            part, key, new Result(RowStatus.NO_ROOM, refusal.problem().detail()))
+                        : CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<List<Result>> grant(List<Grant> grants, String key) {
+    return client
+        .grantBatch(grants, rowReport.reportsEachRow(), CLOSED_HOLDS, key)
+        .thenCompose(granted -> pastStaleHolds(granted, grants));
+  }
+
+  /** A log that has no room for new grants still moves ends, so the file must go on. */
+  private CompletableFuture<List<Result>> onlyLive(List<Grant> grants, String key, Result refused) {
+    List<Result> results = new ArrayList<>(Collections.nCopies(grants.size(), refused));
+    return client
+        .lookUpBatch(Lists.transform(grants, Grant::target))
+        .thenCompose(states -> {
+          List<Integer> live =
+              IntStream.range(0, grants.size())
+                  .filter(i ->
+                      states.get(i).ticket() != null
+                          && states.get(i).epoch() == grants.get(i).epoch())
+                  .boxed()
+                  .toList();
+          return live.isEmpty()
+              ? CompletableFuture.completedFuture(results)
+              : grant(Lists.transform(live, grants::get), key)
+                  .thenApply(sent -> {
+                    Streams.forEachPair(live.stream(), sent.stream(), results::set);
+                    return results;
+                  });
+        });
   }
 
   /** An unconfirmed grant has its ticket, so such a hold refuses a row only once it has ended. */

@@ -42,7 +42,7 @@ record GrantedBatches(FencelineClient client, String rows) {
    * The rows of a batch whose ends have not been set.
    *
    * @param all whether no run has finished the batch
-   * @param held the places of those that a hold has refused
+   * @param held the places of those that a hold, or a lack of room, has refused
    * @param named by their places, the earlier ends that their grants kept, as a run first named
    *     them
    */

@@ -13,6 +13,7 @@ public enum RowStatus {
   END_MOVED("granted by an earlier run, with an END that has MOVED since", true),
   OTHER_EPOCH("in another epoch, so not granted", true),
   HELD("under a hold or a bar, so not granted", true),
+  NO_ROOM("NOT GRANTED, since the log has no room for them", true),
   END_PASSED("past their end, so not granted", true),
   CONFIRMED("confirmed", false),
   WOULD_CONFIRM("would be confirmed", false),
@@ -47,6 +48,9 @@ public enum RowStatus {
       case OTHER_EPOCH ->
           "not granted, as it is in epoch " + detail + "; name that only if consent was given anew";
       case HELD -> "not granted while " + Printable.of("" + detail) + " is open";
+      case NO_ROOM ->
+          "not granted; run the file again once there is room. Of its batch the log said: "
+              + detail;
       case TICKET_HELD ->
           "its ticket does not work while " + Printable.of("" + detail) + " is open";
       case END_PASSED -> "not granted, as its end has passed; it does not end a live grant";

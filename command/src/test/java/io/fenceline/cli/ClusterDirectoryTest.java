@@ -62,7 +62,7 @@ class ClusterDirectoryTest {
 
   @Test
   void aRecoveryWritesNoConfigurationForAHostThatEnrolledByItself() throws IOException {
-    var issued = FleetCredentials.issueAgain(files, List.of("enrolled"), Set.of());
+    var issued = FleetCredentials.issueAgain(files, List.of("enrolled"), List.of(), Set.of());
 
     assertThat(issued.unconfigured()).containsExactly("enrolled");
     assertThat(files.hostDirectory("enrolled").resolve("certificate.pem")).exists();

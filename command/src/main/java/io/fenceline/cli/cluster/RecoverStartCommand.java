@@ -57,7 +57,7 @@ public final class RecoverStartCommand extends BaseCommand {
     ClusterFiles files = directory.open();
     Recover recover = Recover.run(files, source, off);
     FleetCredentials.Issued fleet =
-        FleetCredentials.issueAgain(files, recover.hosts(), recover.withdrawn());
+        FleetCredentials.issueAgain(files, recover.hosts(), recover.records(), recover.withdrawn());
     files.finishRefounding();
     RecoveryState state = recover.state();
     Result result =
@@ -80,8 +80,11 @@ public final class RecoverStartCommand extends BaseCommand {
     if (!fleet.withdrawn().isEmpty()) {
       note("These were withdrawn, and get no credential: " + String.join(", ", fleet.withdrawn()));
     }
+    RestoreCommand.nameDropped(recover.restore(), this::note);
     boolean findsArchive = archive.finds(recover.restore().archive(), source, this::note);
-    return findsArchive && recover.restore().lost() == null ? Exit.DONE : Exit.LOOK_AGAIN;
+    return findsArchive && recover.restore().lost() == null && recover.restore().dropped().isEmpty()
+        ? Exit.DONE
+        : Exit.LOOK_AGAIN;
   }
 
   private String describe(Result result) {
@@ -90,8 +93,9 @@ public final class RecoverStartCommand extends BaseCommand {
     1. Copy each nodes/NAME in %s whole to its machine, and start them all.
     2. Copy each feeders/NAME, and each of the %,d hosts/NAME, and restart those programs.
     3. Run 'fenceline recover apply' with the tables that hosts save, and any later receipts.
-    4. Issue new tokens, and trust each issuer of sign-ins again. Export the consents, and run
-       'fenceline recover confirm'.
+    4. Issue new tokens, and trust each issuer of sign-ins again. Repeat what was set or
+       declared in the gap: stores, components, the archive, hosts set aside and the bars of pools.
+       Export the consents, and run 'fenceline recover confirm'.
     5. Give auditors and witnesses the new receipt.pub, which lists the nodes' new keys.
     """
         .formatted(

@@ -1,19 +1,23 @@
 package io.fenceline.cli.cluster;
 
+import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Restore;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
-import io.fenceline.log.LogNode;
-import io.fenceline.protocol.pb.Request;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
 import io.fenceline.receipt.Printable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,6 +28,8 @@ import picocli.CommandLine.Parameters;
           + " know which were revoked or withdrawn later. To keep stored data, see 'recover'."
     })
 public final class RestoreCommand extends BaseCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
   private record Result(List<String> nodes, Path replaced, @Nullable String lost) {}
 
   @Parameters(
@@ -32,12 +38,21 @@ public final class RestoreCommand extends BaseCommand {
           "A directory from 'fenceline backup', or a surviving node's 'data', which is newer.")
   Path backup = Path.of("");
 
+  @Option(
+      names = "--old-log-is-off",
+      description = "Your word that the old log is off, although something answers in its place.")
+  boolean oldLogIsOff;
+
   @Mixin final ArchiveOption archive = new ArchiveOption();
   @Mixin final DirectoryOption directory = new DirectoryOption();
 
   @Override
   protected Exit run() throws IOException {
-    Restore restore = Restore.run(directory.open(), backup);
+    ClusterFiles files = directory.open();
+    if (!oldLogIsOff) {
+      refuseWhileTheLogAnswers(files);
+    }
+    Restore restore = Restore.run(files, backup);
     print(
         new Result(restore.nodes(), restore.replaced(), restore.lost()),
         () ->
@@ -46,8 +61,9 @@ public final class RestoreCommand extends BaseCommand {
             1. On each node's machine, move the old data away. Copy each %s/nodes/NAME whole to
                its machine, and start them all.
             2. Issue a new credential for each host, and a new token for each caller. Trust each
-               issuer of sign-ins again.
-            3. On each host, stop the agent, remove its table and start it.
+               issuer of sign-ins again. Repeat what was set or declared after the backup: stores,
+               components, the archive, hosts set aside and the bars of pools.
+            3. On each host, stop the agent, remove its table and start it. Restart each caller.
             4. Give 'revoke --evidence' any later receipts, which also places their bars again.
             5. Grant again from your record of consent.
             6. Give auditors and witnesses the new receipt.pub, which lists the nodes' new keys.
@@ -59,31 +75,35 @@ public final class RestoreCommand extends BaseCommand {
               + restore.lost()
               + ". The rest is restored.");
     }
-    List<String> dropped = restore.dropped().stream().flatMap(RestoreCommand::describe).toList();
-    for (String request : dropped) {
-      note(
+    nameDropped(restore, this::note);
+    return archive.finds(restore.archive(), backup, this::note)
+            && restore.lost() == null
+            && restore.dropped().isEmpty()
+        ? Exit.DONE
+        : Exit.LOOK_AGAIN;
+  }
+
+  static void nameDropped(Restore restore, Consumer<Object> notes) {
+    for (String request : restore.dropped()) {
+      notes.accept(
           Printable.of(
               "NOT RESTORED, since the node did not know whether it was accepted: "
                   + request
                   + ". Send it again."));
     }
-    return archive.finds(restore.archive(), backup, this::note)
-            && restore.lost() == null
-            && dropped.isEmpty()
-        ? Exit.DONE
-        : Exit.LOOK_AGAIN;
   }
 
-  /** Nothing for a request that only grants, since a restore ends every grant. */
-  private static Stream<String> describe(Request request) {
-    return switch (request.getKindCase()) {
-      case LIFT -> request.getLift().getHoldsList().stream().map(id -> "the lift of hold " + id);
-      case SETTING ->
-          Stream.of(request.getSetting())
-              .filter(set -> List.of(LogNode.ARCHIVE, LogNode.BACKUPS).contains(set.getKey()))
-              .map(set -> "the setting '%s', as '%s'".formatted(set.getKey(), set.getValue()));
-      case DECLARE -> Stream.of("a declaration of components");
-      default -> Stream.empty();
-    };
+  /** The directory would lose the keys with which it administers that log. */
+  private void refuseWhileTheLogAnswers(ClusterFiles files) throws IOException {
+    try (FencelineClient client = FencelineClient.open(files.profile().withPatience(PATIENCE))) {
+      FencelineClient.await(client.restores());
+    } catch (FencelineException e) {
+      if (!e.problem().is(Problem.Kind.UNAUTHENTICATED)) {
+        return;
+      }
+    }
+    throw new IllegalArgumentException(
+        "nothing was changed, since the log in %s still answers, and a restore would lock this directory out of it. Stop its nodes first, or give --old-log-is-off if what answers is not the log that you replace"
+            .formatted(files.profileFile()));
   }
 }

@@ -58,6 +58,9 @@ final class EarlierRuns {
       holds.put(new Step(receipt.target(), receipt.caseReference(), step.reason()), receipt.id());
     } else {
       closed.add(step.closes());
+      if (step.action() == HoldStep.Action.REVOKE_AND_BAR) {
+        holds.put(new Step(receipt.target(), receipt.caseReference(), step.reason()), receipt.id());
+      }
     }
   }
 

@@ -163,7 +163,7 @@ public final class RecoverCommands {
                   + "\n"
                   + result.tables().describe()
                   + (dryRun ? "" : "\nThe log now grants, and takes confirmations."));
-      return result.receipts().grantedSince() == 0 && allMatched ? Exit.DONE : Exit.LOOK_AGAIN;
+      return !result.receipts().needsAttention() && allMatched ? Exit.DONE : Exit.LOOK_AGAIN;
     }
 
     /**

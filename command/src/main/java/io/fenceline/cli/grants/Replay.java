@@ -11,6 +11,7 @@ import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Preview;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Recovered;
@@ -39,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -65,8 +67,13 @@ final class Replay {
    * @param sent those that the history lacked, and that this run or an earlier one sent again
    * @param grantedSince those that it lacked, and that were left alone
    * @param held the holds and bars that it lacked, and that are open again
+   * @param named those bars that are only holds, and the holds that it has open and a file closes
    */
-  record Result(boolean dryRun, long revokes, long sent, long grantedSince, long held) {
+  record Result(boolean dryRun, long revokes, long sent, long grantedSince, long held, long named) {
+    boolean needsAttention() {
+      return grantedSince + named > 0;
+    }
+
     String describe() {
       return "The files prove %,d revokes. %s %,d that the restore had dropped.%s%s"
           .formatted(
@@ -104,7 +111,10 @@ final class Replay {
   private final Map<Proven, Instant> proven = new LinkedHashMap<>();
 
   private final Map<Proven, Instant> holds = new LinkedHashMap<>();
-  private final Set<Long> closed = new HashSet<>();
+  private final Set<Proven> bars = new HashSet<>();
+
+  /** By the id of the hold that each closes. */
+  private final Map<Long, Revoke> closings = new TreeMap<>();
 
   /**
    * Verifies every file before anything is sent.
@@ -184,8 +194,12 @@ final class Replay {
     for (List<Proven> some : Lists.partition(dropped, AT_ONCE)) {
       sent += dryRun ? endingNothing(some).size() : send(some);
     }
-    long held = droppedHolds.stream().filter(hold -> holdAgain(hold, earlier, dryRun)).count();
-    return new Result(dryRun, proven.size(), sent, lacking - sent, held);
+    List<Proven> held =
+        droppedHolds.stream().filter(hold -> holdAgain(hold, earlier, dryRun)).toList();
+    long named =
+        dryRun ? 0 : held.stream().filter(bars::contains).filter(bar -> !barAgain(bar)).count();
+    return new Result(
+        dryRun, proven.size(), sent, lacking - sent, held.size(), named + nameReopened());
   }
 
   /** The last gap that had begun when it was accepted, or -1. */
@@ -253,12 +267,14 @@ final class Replay {
       proven.put(Proven.of(one), one.accepted().latest());
     }
     if (one.action() == HoldStep.Action.HOLD || one.action() == HoldStep.Action.REVOKE_AND_BAR) {
-      holds.put(
-          new Proven(one.cluster(), one.id(), one.target(), one.caseReference()),
-          one.accepted().latest());
+      Proven hold = new Proven(one.cluster(), one.id(), one.target(), one.caseReference());
+      holds.put(hold, one.accepted().latest());
+      if (one.action().revokes()) {
+        bars.add(hold);
+      }
     }
-    if (one.hold() != null) {
-      closed.add(one.hold().closes());
+    if (one.hold() != null && one.hold().closes() != 0) {
+      closings.put(one.hold().closes(), one);
     }
   }
 
@@ -266,11 +282,61 @@ final class Replay {
     return holds.keySet().stream()
         // A recovery's own hold names nobody.
         .filter(hold -> !hold.target.patient().isEmpty() || !hold.target.app().isEmpty())
-        .filter(hold -> !closed.contains(hold.id) && !isKept(hold, client.receipt(hold.id)))
+        .filter(hold -> !closings.containsKey(hold.id) && !isKept(hold, client.receipt(hold.id)))
         .toList();
   }
 
-  /** A bar becomes a hold of its app, which refuses grants just the same, and ends none. */
+  /**
+   * Turns the hold that stands for a bar into one, unless that would end a grant, which may have
+   * been given since. The hold keeps any from becoming live meanwhile.
+   */
+  private boolean barAgain(Proven bar) {
+    for (Hold hold : openHolds(bar.caseReference)) {
+      if (hold.bar() || !hold.target().equals(bar.target) || !hold.reason().equals(bar.reason())) {
+        continue;
+      }
+      if (await(client.preview(List.of(bar.target))).counts().getFirst() > 0) {
+        notes.accept(
+            ("the bar of receipt %d is only a hold again, since its app has live grants; to end"
+                    + " them and bar it, run 'fenceline hold revoke %d --bar'")
+                .formatted(bar.id, hold.id()));
+        return false;
+      }
+      await(client.revokeAndBarHeld(hold.id(), bar.reason()));
+    }
+    return true;
+  }
+
+  /** This only takes access away, so it closes no hold. */
+  private long nameReopened() {
+    if (closings.isEmpty()) {
+      return 0;
+    }
+    List<Hold> reopened =
+        openHolds(null).stream().filter(hold -> closings.containsKey(hold.id())).toList();
+    for (Hold hold : reopened) {
+      Revoke closing = requireNonNull(closings.get(hold.id()));
+      notes.accept(
+          "hold %d is OPEN again, although the lost receipt %d closed it; if that still stands, run 'fenceline hold %s %d'"
+              .formatted(
+                  hold.id(),
+                  closing.id(),
+                  closing.action().revokes() ? "revoke" : "lift",
+                  hold.id()));
+    }
+    return reopened.size();
+  }
+
+  private List<Hold> openHolds(@Nullable String caseReference) {
+    List<Hold> all = new ArrayList<>();
+    for (Long after = 0L; after != null; ) {
+      Hold.Page page = await(client.holds(after, caseReference));
+      all.addAll(page.holds());
+      after = page.next();
+    }
+    return all;
+  }
+
   private boolean holdAgain(Proven hold, EarlierRuns earlier, boolean dryRun) {
     boolean open =
         switch (earlier.hold(hold.target, hold.caseReference, hold.reason())) {

@@ -119,7 +119,7 @@ public final class RevokeCommand extends TargetCommand {
     Replay.Result result =
         new Replay(client(), directory.layout(), evidence, this::note).run(file.dryRun);
     print(result, result::describe);
-    return result.grantedSince() == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+    return result.needsAttention() ? Exit.LOOK_AGAIN : Exit.DONE;
   }
 
   private void allowOnly(String... options) {

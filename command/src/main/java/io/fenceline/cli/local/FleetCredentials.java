@@ -2,18 +2,24 @@ package io.fenceline.cli.local;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Sets;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Recover;
+import io.fenceline.log.CredentialRecord;
+import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -33,11 +39,16 @@ public final class FleetCredentials {
   /**
    * Each feeder and host keeps its configuration, also from before a run that was interrupted.
    *
-   * @param registered further hosts, such as those that enrolled with a join token
+   * @param registered further hosts, which the lost log's registry had
+   * @param records what that log knew of hosts' credentials, such as those that enrolled
    * @param withdrawn the ids of credentials whose owners get no new one
    */
   public static Issued issueAgain(
-      ClusterFiles files, List<String> registered, Set<String> withdrawn) throws IOException {
+      ClusterFiles files,
+      List<String> registered,
+      List<CredentialRecord> records,
+      Set<String> withdrawn)
+      throws IOException {
     ListMultimap<String, ClusterFiles> feeders =
         MultimapBuilder.treeKeys().arrayListValues().build();
     ListMultimap<String, ClusterFiles> hosts = MultimapBuilder.treeKeys().arrayListValues().build();
@@ -54,8 +65,12 @@ public final class FleetCredentials {
         copyFirst(feeders.get(feeder), files, each -> FeederConfig.fileOf(each, feeder));
       }
     }
-    for (String host : new TreeSet<>(Sets.union(hosts.keySet(), Set.copyOf(registered)))) {
-      if (isAmong(withdrawn, hosts.get(host), former -> former.hostDirectory(host))) {
+    Map<String, Dated> newest = newestOfHosts(files, records);
+    Set<String> names = new TreeSet<>(hosts.keySet());
+    names.addAll(registered);
+    records.forEach(record -> names.add(record.name()));
+    for (String host : names) {
+      if (newest.containsKey(host) && withdrawn.contains(newest.get(host).id())) {
         issued.withdrawn.add(host);
         continue;
       }
@@ -66,6 +81,35 @@ public final class FleetCredentials {
       }
     }
     return issued;
+  }
+
+  private record Dated(String id, Instant since) {}
+
+  /** A host may have had several credentials, and is judged by the one that it got last. */
+  private static Map<String, Dated> newestOfHosts(
+      ClusterFiles files, List<CredentialRecord> records) throws IOException {
+    Map<String, Instant> issuedHere = new HashMap<>();
+    Map<String, Dated> newest = new HashMap<>();
+    BinaryOperator<Dated> later = BinaryOperator.maxBy(Comparator.comparing(Dated::since));
+    // The latest of these are from interrupted runs, whose credentials no host has.
+    for (ClusterFiles former : files.replaced().reversed()) {
+      former
+          .issued()
+          .all()
+          .forEach(each -> issuedHere.put(each.id(), Instant.parse(each.issued())));
+      for (String host : namesIn(former.hostsDirectory())) {
+        Recover.idIn(former.hostDirectory(host))
+            .map(id -> new Dated(id, issuedHere.getOrDefault(id, Instant.EPOCH)))
+            .ifPresent(held -> newest.putIfAbsent(host, held));
+      }
+    }
+    for (CredentialRecord record : records) {
+      // One that enrolled is dated by its last renewal.
+      Instant since =
+          issuedHere.getOrDefault(record.id(), record.ends().minus(Authority.HOST_LIFETIME));
+      newest.merge(record.name(), new Dated(record.id(), since), later);
+    }
+    return newest;
   }
 
   private static boolean isAmong(

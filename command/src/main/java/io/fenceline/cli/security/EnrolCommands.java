@@ -188,7 +188,13 @@ final class EnrolCommands {
           invited.endsWith("*")
               ? held.name().startsWith(invited.replace("*", ""))
               : held.id().endsWith(Tokens.idIn(join.token()));
-      if (!held.authority().equals(root) || !isSameHost) {
+      if (!held.authority().equals(root)) {
+        throw new FileAlreadyExistsException(
+            out.toString(),
+            null,
+            "it holds a credential already, of another authority than the one given. If the cluster was restored or recovered, give its new authority.pem, and move a credential from before that out of the directory to enrol again");
+      }
+      if (!isSameHost) {
         throw new FileAlreadyExistsException(out.toString(), null, "it holds a credential already");
       }
       Path config = out.resolve("agent.json");

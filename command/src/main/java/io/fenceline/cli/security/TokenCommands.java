@@ -89,6 +89,9 @@ public final class TokenCommands {
     @Override
     protected Exit run() throws IOException {
       ClusterFiles files = directory.open();
+      if (out != null) {
+        requireNew(out);
+      }
       Token token =
           files.issueToken(
               name,
@@ -105,6 +108,11 @@ public final class TokenCommands {
             () -> "Issued " + token + ", with the profile " + profile);
       }
       return Exit.DONE;
+    }
+
+    /** A token that is issued and cannot be saved would be valid, and in nobody's hands. */
+    private static void requireNew(Path out) throws IOException {
+      Files.delete(Files.createDirectory(out));
     }
 
     private static Path writeProfile(ClusterFiles cluster, Token token, Path out)

@@ -1,6 +1,7 @@
 package io.fenceline.api;
 
 import io.fenceline.log.ArchiveList;
+import io.fenceline.log.CredentialRecord;
 import io.fenceline.log.LostLog;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.RecoveryState;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -16,10 +18,15 @@ import java.util.Set;
  * replaced in the same way, which also keeps the lost log from every host that moves over.
  *
  * @param hosts those in the recovered registry
+ * @param records the hosts' credentials that the recovered state had a record of
  * @param withdrawn the ids of the credentials that the recovered state had withdrawn
  */
 public record Recover(
-    Restore restore, RecoveryState state, List<String> hosts, Set<String> withdrawn) {
+    Restore restore,
+    RecoveryState state,
+    List<String> hosts,
+    List<CredentialRecord> records,
+    Set<String> withdrawn) {
   /**
    * Changes nothing in the cluster's directory unless the source can be recovered. The caller
    * issues the fleet again, and then calls {@link ClusterFiles#finishRefounding}.
@@ -39,8 +46,9 @@ public record Recover(
       ArchiveList archive = remains.archiveOf(lost);
       Path replaced = files.refound();
       lost.signRecovery(files.authority().signRecovery(state.getStatement(), lost.firstCluster()));
-      Restore restore = Restore.install(files, lost.save(), replaced, archive, List.of());
-      return new Recover(restore, state, lost.hosts(), lost.withdrawn());
+      Restore restore = Restore.install(files, lost.save(), replaced, archive, lost.dropped());
+      return new Recover(
+          restore, state, lost.registeredHosts(), lost.hostRecords(), lost.withdrawn());
     }
   }
 
@@ -58,10 +66,15 @@ public record Recover(
 
   /** Whether the directory has a credential with one of those ids. */
   public static boolean holdsOneOf(Path directory, Set<String> ids) {
+    return idIn(directory).filter(ids::contains).isPresent();
+  }
+
+  /** The id of the directory's credential, if it has a whole one. */
+  public static Optional<String> idIn(Path directory) {
     try {
-      return ids.contains(Credential.idIn(directory));
+      return Optional.of(Credential.idIn(directory));
     } catch (IOException halfWrittenOrMovedAway) {
-      return false;
+      return Optional.empty();
     }
   }
 }

@@ -10,7 +10,6 @@ import io.fenceline.log.ArchiveList;
 import io.fenceline.log.Backups;
 import io.fenceline.log.LostLog;
 import io.fenceline.protocol.Credential;
-import io.fenceline.protocol.pb.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +33,7 @@ public record Restore(
     Path replaced,
     @Nullable String lost,
     ArchiveList archive,
-    List<Request> dropped) {
+    List<String> dropped) {
   private static final String KEYS_FILE = "restored-keys";
 
   /** Takes that file's place at the first start, so that the token key can be replaced later. */
@@ -72,8 +71,8 @@ public record Restore(
     }
     try (LostLog lost = remains.open()) {
       ArchiveList archive = lost.archive();
-      List<Request> dropped = lost.prepareRestore();
-      return install(files, lost.save(), files.refound(), archive, dropped);
+      lost.prepareRestore();
+      return install(files, lost.save(), files.refound(), archive, lost.dropped());
     }
   }
 
@@ -94,7 +93,7 @@ public record Restore(
 
   /** Call it once the nodes have their new keys. */
   static Restore install(
-      ClusterFiles files, Path backup, Path replaced, ArchiveList archive, List<Request> dropped)
+      ClusterFiles files, Path backup, Path replaced, ArchiveList archive, List<String> dropped)
       throws IOException {
     List<ServerConfig> founders = files.configs();
     for (ServerConfig config : founders) {

@@ -29,6 +29,10 @@ public final class CredentialRecords {
 
   private static final String RECORD = "credential.";
 
+  private static final String COPY = "copied.";
+  private static final String TOKEN_END = "token-end.";
+  private static final String PRUNED = "pruned.";
+
   /** Under the digest of an issuer's token: when that expires, and its {@link FirstUse}. */
   private static final String SIGN_IN = "signed-in.";
 
@@ -50,14 +54,19 @@ public final class CredentialRecords {
     this.service = service;
     String authority = authorityOf(node);
     prefix = RECORD + authority + ".";
-    copyPrefix = "copied." + authority + ".";
-    tokenEndPrefix = "token-end." + authority + ".";
-    pruner = new RecordPruner(service, "pruned." + authority, this::endedBefore);
+    copyPrefix = COPY + authority + ".";
+    tokenEndPrefix = TOKEN_END + authority + ".";
+    pruner = new RecordPruner(service, PRUNED + authority, this::endedBefore);
   }
 
   /** Names the cluster's authority, which each restore and each recovery replaces. */
   public static String authorityOf(Credential node) {
     return node.authority().getSerialNumber().toString(16);
+  }
+
+  /** Whether a setting with this key is one of those that are kept here. */
+  static boolean owns(String key) {
+    return Stream.of(RECORD, COPY, TOKEN_END, PRUNED, SIGN_IN).anyMatch(key::startsWith);
   }
 
   /** The authority that a setting's key names, if it is that of a record. */

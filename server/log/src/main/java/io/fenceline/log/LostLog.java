@@ -1,5 +1,9 @@
 package io.fenceline.log;
 
+import static java.util.Comparator.comparing;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fenceline.log.core.Committed;
@@ -84,41 +88,62 @@ public final class LostLog implements AutoCloseable {
     return state.ledger().recoveries().firstCluster();
   }
 
-  /** The names of the hosts in its registry, but for those whose credentials are all withdrawn. */
-  public List<String> hosts() {
-    Map<String, Boolean> isWithdrawn = new HashMap<>();
-    state
-        .ledger()
-        .settings()
-        .forEach((key, value) -> {
-          if (CredentialRecords.authorityIn(key).isPresent()) {
-            CredentialRecord record =
-                CredentialRecord.parse(key.substring(key.lastIndexOf('.') + 1), value);
-            if (record.kind().equals(CredentialRecord.HOST)) {
-              isWithdrawn.merge(
-                  record.name(), state.ledger().withdrawn(record.id()), Boolean::logicalAnd);
-            }
-          }
-        });
-    return state.ledger().registry().tables().stream()
-        .map(TableRow::getHost)
-        .distinct()
-        .filter(host -> !isWithdrawn.getOrDefault(host, false))
+  /** Its settings, with what a survivor's last requests may have added. */
+  private Map<String, String> settings() {
+    Map<String, String> all = new HashMap<>(state.ledger().settings());
+    unsettled.stream()
+        .map(Request::getSetting)
+        .filter(setting -> !setting.getValue().isEmpty())
+        .forEach(setting -> all.putIfAbsent(setting.getKey(), setting.getValue()));
+    return all;
+  }
+
+  /** The names of the hosts in its registry. */
+  public List<String> registeredHosts() {
+    return state.ledger().registry().tables().stream().map(TableRow::getHost).distinct().toList();
+  }
+
+  /**
+   * Its records of hosts' credentials. Those of an authority that it had replaced are left out. The
+   * last authority is the one whose nodes' certificates end last.
+   */
+  public List<CredentialRecord> hostRecords() {
+    ListMultimap<String, CredentialRecord> byAuthority = ArrayListMultimap.create();
+    settings()
+        .forEach((key, value) ->
+            CredentialRecords.authorityIn(key)
+                .ifPresent(authority ->
+                    byAuthority.put(
+                        authority,
+                        CredentialRecord.parse(key.substring(key.lastIndexOf('.') + 1), value))));
+    return byAuthority.entries().stream()
+        .max(
+            comparing((Map.Entry<String, CredentialRecord> each) ->
+                    each.getValue().kind().equals(CredentialRecord.NODE)
+                        && !each.getValue().isEndless())
+                .thenComparing(each -> each.getValue().ends()))
+        .stream()
+        .flatMap(last -> byAuthority.get(last.getKey()).stream())
+        .filter(record -> record.kind().equals(CredentialRecord.HOST))
         .toList();
   }
 
-  /** The ids of the credentials and tokens that it has withdrawn. */
+  /** The ids of the credentials and tokens that it has withdrawn, or may have. */
   public Set<String> withdrawn() {
-    return state.ledger().settings().keySet().stream()
+    return settings().keySet().stream()
         .filter(key -> key.startsWith(Ledger.WITHDRAWN))
         .map(key -> key.substring(Ledger.WITHDRAWN.length()))
         .collect(Collectors.toSet());
   }
 
-  /** As {@link Recoveries#oweToRestore}. Returns the survivor's last requests that are dropped. */
-  public List<Request> prepareRestore() {
+  /** As {@link Recoveries#oweToRestore}. */
+  public void prepareRestore() {
     state.ledger().recoveries().oweToRestore(unsettled);
-    return unsettled.stream().filter(request -> !Recoveries.onlyTakesAway(request)).toList();
+  }
+
+  /** In words, a survivor's last requests that the operator must send again. */
+  public List<String> dropped() {
+    return LastRequests.dropped(unsettled);
   }
 
   /** The archived files that its history needs. It looks for none of them. */

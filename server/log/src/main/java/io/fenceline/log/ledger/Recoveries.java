@@ -265,7 +265,10 @@ public final class Recoveries {
 
   /** Such a request was asked for, so it is right to apply it whether or not it was accepted. */
   public static boolean onlyTakesAway(Request request) {
-    return Requests.revokes(request) || request.hasHold() || request.getLift().getRevoke();
+    return Requests.revokes(request)
+        || request.hasHold()
+        || request.getLift().getRevoke()
+        || request.getSetting().getKey().startsWith(Ledger.WITHDRAWN);
   }
 
   /** Gives a prepared recovery the next position as its id, and returns its statement. */

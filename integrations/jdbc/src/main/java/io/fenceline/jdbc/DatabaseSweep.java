@@ -21,11 +21,12 @@ final class DatabaseSweep {
   /**
    * Every protected table that no other's scan covers, even one that this role cannot see, and
    * whether it may purge all of it. A parent's scan skips a partition that is being detached. The
-   * smallest come first, so that their locks are soon given back.
+   * smallest come first, so that their locks are soon given back. Each name has its schema, since a
+   * pool's connections may have different paths.
    */
   private static final String TABLES =
       """
-      SELECT coalesce(shown, stored)::text, coalesce(fenceline_guard.is_purged_by_default(stored, shown)
+      SELECT (pg_identify_object('pg_class'::regclass, coalesce(shown, stored), 0)).identity, coalesce(fenceline_guard.is_purged_by_default(stored, shown)
         AND fenceline_guard.fault(stored) IS NULL AND fenceline_guard.gets_every_row(current_user, stored, '{r}'), false)
       FROM fenceline_guard.tables t WHERE NOT EXISTS (
         SELECT FROM pg_inherits JOIN fenceline_guard.tables p ON p.stored = inhparent WHERE inhrelid = t.stored AND NOT inhdetachpending)

@@ -8,7 +8,9 @@ import io.fenceline.data.Erasure.Left;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestPostgres;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,37 @@ class DatabaseErasureIT extends Patients {
   }
 
   @Test
+  void aTenantsTableIsSweptWhicheverSchemaEachConnectionIsIn() throws Exception {
+    create(
+        "CREATE SCHEMA north; GRANT USAGE ON SCHEMA north TO component;"
+            + TABLE
+            + """
+            CREATE TABLE north.t (LIKE t); INSERT INTO north.t VALUES (1, '{damaged}');
+            GRANT ALL ON north.t TO component
+            """,
+        "t");
+    postgres.protect("component", "north.t");
+    try {
+      for (int first = 0; first < 2; first++) {
+        var turn = new AtomicInteger(first);
+        var pool =
+            new PGSimpleDataSource() {
+              @Override
+              public Connection getConnection() throws SQLException {
+                Connection lent = direct("&options=-cfenceline.purge=").getConnection();
+                lent.setSchema(turn.getAndIncrement() % 2 == 0 ? "north" : "s");
+                return lent;
+              }
+            };
+
+        assertThat(new DatabaseErasure(own, pool).erase(own.position())).isEqualTo(new Left(1, ""));
+      }
+    } finally {
+      postgres.execute("DROP SCHEMA north CASCADE");
+    }
+  }
+
+  @Test
   void aRowThatTheGuardCannotJudgeIsKept() throws Exception {
     Ticket foreign = new Ticket(bob.cluster() ^ 0x5555, 1, 1, 0);
     create(
@@ -98,12 +131,12 @@ class DatabaseErasureIT extends Patients {
         "t",
         "u");
     postgres.execute("SELECT fenceline_guard.purge_by_default('s.t', false)");
-    assertThat(erase(own.position())).isEqualTo(new Left(0, "the table t is not purged"));
+    assertThat(erase(own.position())).isEqualTo(new Left(0, "the table s.t is not purged"));
 
     postgres.execute("REVOKE ALL ON s.u, s.u_stored FROM component");
 
     assertThat(erase(own.position()).exceptions())
-        .isEqualTo("the table t and 1 more are not purged");
+        .isEqualTo("the table s.t and 1 more are not purged");
     assertThat(count("t_stored")).isOne();
   }
 
@@ -115,7 +148,7 @@ class DatabaseErasureIT extends Patients {
 
     postgres.execute("CREATE TABLE s.parent (id int); ALTER TABLE s.t_stored INHERIT s.parent");
 
-    assertThat(erasure.erase(own.position()).exceptions()).isEqualTo("the table t is not purged");
+    assertThat(erasure.erase(own.position()).exceptions()).isEqualTo("the table s.t is not purged");
   }
 
   @Test

@@ -60,7 +60,7 @@ class MovingRowsIT extends Patients {
           .hasMessageContaining("timeout");
     }
 
-    assertThat(erase()).isEqualTo(new Left(0, "the table p1 is not purged"));
+    assertThat(erase()).isEqualTo(new Left(0, "the table s.p1 is not purged"));
 
     postgres.execute(DETACH + " FINALIZE");
     postgres.execute(ATTACH);

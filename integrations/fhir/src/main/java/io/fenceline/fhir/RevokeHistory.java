@@ -24,8 +24,12 @@ record RevokeHistory(FencelineClient client) {
     return CASE.equals(caseReference) || Hold.WITHDRAWN.equals(caseReference);
   }
 
+  /**
+   * Counts only a revoke that surely came later, to the second in which FHIR often gives its times.
+   * A search also finds one whose time a wrong clock has widened past {@code from}.
+   */
   boolean wasRevokedSince(Target grant, Instant from) {
-    return any(grant, from, receipt -> true);
+    return any(grant, from, receipt -> receipt.accepted().earliest().isAfter(from.minusSeconds(1)));
   }
 
   /**

@@ -1,0 +1,94 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Clock;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Target;
+import io.fenceline.testkit.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One host of two has a wrong wall clock, which widens every receipt's times by its error. */
+class WrongHostClockIT {
+  private static final Target DIARY = Targets.grant("ann", "diary", "patient/Observation.read");
+
+  private record Shifted(Duration by) implements Clock {
+    @Override
+    public long bootNanos() {
+      return Clock.system().bootNanos();
+    }
+
+    @Override
+    public long wallMicros() {
+      return Clock.system().wallMicros() + by.toSeconds() * 1_000_000;
+    }
+
+    @Override
+    public long kernelNanosAt(long bootNanos) {
+      return Clock.system().kernelNanosAt(bootNanos);
+    }
+  }
+
+  @TempDir Path directory;
+
+  @Test
+  void anOlderDenialRevokesNoNewerGrant() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      FencelineClient client = withAHostOffBy(Duration.ofHours(-1), cluster);
+      await(client.grant(new Grant(DIARY, 0)));
+
+      deny(client, Instant.now().minus(Duration.ofMinutes(30)));
+
+      assertThat(await(client.lookUp(DIARY)).epoch()).isZero();
+    }
+  }
+
+  @Test
+  void aNewerDenialEndsAGrantThatWasMadeAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      FencelineClient client = withAHostOffBy(Duration.ofHours(1), cluster);
+      await(client.grant(new Grant(DIARY, 0)));
+      client.revoke(DIARY).await();
+      await(client.grant(new Grant(DIARY, 1)));
+      // Events within a second of each other cannot be ordered by FHIR's times.
+      Thread.sleep(1_500);
+
+      deny(client, Instant.now());
+
+      assertThat(await(client.lookUp(DIARY)).epoch()).isGreaterThan(1);
+    }
+  }
+
+  private static FencelineClient withAHostOffBy(Duration error, TestCluster cluster)
+      throws Exception {
+    cluster.addHost("right");
+    cluster.addHostOnClock("wrong", new Shifted(error));
+    FencelineClient client = cluster.client();
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          Moment accepted = client.revoke(Targets.patient("other")).await().accepted();
+          return Duration.between(accepted.earliest(), accepted.latest()).toMinutes() > 50;
+        });
+    return client;
+  }
+
+  private static void deny(FencelineClient client, Instant at) {
+    var denial =
+        Samples.consent(
+            "/provision={'type':'deny'}",
+            "/patient={'reference':'Patient/ann'}",
+            "/dateTime='" + at + "'",
+            "/meta={'versionId':'1','lastUpdated':'" + at + "'}");
+    Load.of(client, false, denial);
+  }
+}

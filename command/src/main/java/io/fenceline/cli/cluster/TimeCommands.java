@@ -27,7 +27,7 @@ public final class TimeCommands {
             doubt.least().truncatedTo(ChronoUnit.SECONDS),
             doubt.most().truncatedTo(ChronoUnit.SECONDS),
             takesHolds(status)
-                ? "Ends are only held, %,d so far.".formatted(doubt.heldEnds())
+                ? "Ends are only held, up to %,d so far.".formatted(doubt.heldEnds())
                 : "The log takes no holds, so ALL WORK STOPS at the first end that may have come.");
   }
 
@@ -56,17 +56,16 @@ public final class TimeCommands {
     protected Exit run() throws IOException {
       Status status = await(client().status());
       Status.TimeInDoubt doubt = status.timeInDoubt();
-      long open = doubt == null || status.holds() == null ? 0 : status.holds().open();
       long held = doubt == null ? 0 : doubt.heldEnds();
       note(doubt == null ? "The time is not in doubt." : describe(status, doubt));
       boolean uncounted = doubt != null && !takesHolds(status);
-      long most = uncounted ? status.grants() : open;
+      long most = uncounted ? status.grants() : held;
       note(
           uncounted
               ? "Confirming it revokes every grant whose end has come by those clocks, out of %,d that are live."
                   .formatted(most)
-              : "Confirming it revokes up to %,d grants: the %,d that are held at their ends, and each withdrawn one whose day is then over."
-                  .formatted(most, held));
+              : "Confirming it revokes up to %,d grants, which are held at their ends."
+                  .formatted(most));
       if (!dryRun) {
         await(client().confirmTime(time));
       }

@@ -1,6 +1,5 @@
 package io.fenceline.log;
 
-import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import io.fenceline.base.Clock;
 import io.fenceline.history.History;
@@ -10,6 +9,7 @@ import io.fenceline.log.core.MemberCalls;
 import io.fenceline.log.core.RoundTraces;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.log.time.CredentialTime;
 import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -24,7 +24,6 @@ import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
-import io.fenceline.raft.time.Stamp;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ListStatement;
 import io.fenceline.receipt.Tally;
@@ -100,8 +99,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final ReadBarrier barrier = new ReadBarrier();
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
-  private volatile @Nullable Instant agreedTime;
-  private volatile Instant wallTime = Instant.EPOCH;
+  private volatile @Nullable CredentialTime credentialTime;
   private volatile @Nullable RoundTraces traces;
   private final ArchiveSettings archiveSettings = new ArchiveSettings();
 
@@ -186,7 +184,7 @@ public final class LogNode implements Service, AutoCloseable {
             clock,
             hostClocks,
             this::now,
-            () -> hostClocks.forEndDates(log::roughlyNow),
+            hostClocks::against,
             new SecureRandom(),
             options.terms(),
             meters,
@@ -291,13 +289,12 @@ public final class LogNode implements Service, AutoCloseable {
 
   @Override
   public Optional<Instant> agreedTime() {
-    return Optional.ofNullable(agreedTime);
+    return Optional.ofNullable(credentialTime).map(CredentialTime::agreed);
   }
 
   @Override
   public Optional<Instant> wallTime() {
-    // A node that has yet to hear most wall clocks knows no lower bound from them.
-    return agreedTime().map(agreed -> Comparators.max(agreed, wallTime));
+    return Optional.ofNullable(credentialTime).map(CredentialTime::wall);
   }
 
   @Override
@@ -415,10 +412,6 @@ public final class LogNode implements Service, AutoCloseable {
     return state.ledger().withdrawn(credential);
   }
 
-  private static Instant earliestSecond(Stamp stamp) {
-    return Instant.ofEpochSecond(stamp.time().earliestMicros() / 1_000_000);
-  }
-
   /** Runs on the core's thread. */
   private void chores(Core core) {
     traces = core.traces();
@@ -427,9 +420,8 @@ public final class LogNode implements Service, AutoCloseable {
     catchUp.step(core, state.ledger(), log.leader().isPresent(), clock.bootNanos());
     barrier.step(core, state.ledger(), clock.bootNanos());
     boolean due = System.nanoTime() - lastChoresNanos >= CHORES_NANOS;
-    if (due || agreedTime == null) {
-      wallTime = earliestSecond(log.byWallClocks());
-      agreedTime = inTouch() ? earliestSecond(log.roughlyNow()) : null;
+    if (due || credentialTime == null) {
+      credentialTime = inTouch() ? core.credentialTime() : null;
     }
     if (!due) {
       return;

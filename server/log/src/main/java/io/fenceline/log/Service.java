@@ -81,8 +81,8 @@ public interface Service {
   default void replied(long position) {}
 
   /**
-   * A time that most nodes' clocks have passed, up to a second ago. Empty while the node is not
-   * {@link #inTouch}, since it has only its own clock then.
+   * The time by which credentials end, up to a second ago: see {@code CredentialTime}. Empty while
+   * the node is not {@link #inTouch}, since it has only its own clock then.
    */
   Optional<Instant> agreedTime();
 

@@ -14,12 +14,14 @@ import io.fenceline.protocol.pb.ClockSamples;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.LogTime;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.time.ClusterTime;
 import io.fenceline.raft.time.ClusterTime.Reading;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.time.WallClocks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,7 +128,7 @@ class HostClockSamplesTest {
       }
       printed(hostClocks, 0);
 
-      EndTime time = hostClocks.forEndDates(() -> stamp(0));
+      EndTime time = forEndDates(hostClocks, 0);
       assertThat(time.passedMicros()).isLessThanOrEqualTo(trueMicros());
       assertThat(time.likelyMicros()).as("trial %d", trial).isEqualTo(trueMicros());
     }
@@ -136,14 +138,27 @@ class HostClockSamplesTest {
   void nodesThatRunAheadBringNoEndEarlyAndWithholdNoLeaseForIt() {
     for (long error : List.of(10_000L, 1_000_000L, HOUR_MICROS)) {
       hear(node.hostClocks, 0, 0, 0);
-      EndTime time = node.hostClocks.forEndDates(() -> stamp(error));
+      EndTime time = forEndDates(node.hostClocks, error);
       assertThat(time.passedMicros()).isLessThanOrEqualTo(trueMicros());
       assertThat(time.likelyMicros()).isLessThanOrEqualTo(trueMicros() + 300_000);
 
       node.pass(20_000);
-      time = node.hostClocks.forEndDates(() -> stamp(error));
+      time = forEndDates(node.hostClocks, error);
       assertThat(time.passedMicros()).isLessThanOrEqualTo(trueMicros());
     }
+  }
+
+  /** For a log that takes no holds, and so can only revoke or withhold leases. */
+  private EndTime forEndDates(HostClockSamples hostClocks, long nodesError) {
+    Stamp nodes = stamp(nodesError);
+    long micros = nodes.time().earliestMicros();
+    var measured =
+        LogTime.newBuilder().setWallMicros(micros).setLeastMicros(micros).setMostMicros(micros);
+    return EndTime.of(
+        new WallClocks.Majority(nodes.time(), micros, false),
+        hostClocks.against(nodes),
+        measured.build(),
+        false);
   }
 
   private void hearEarlier(HostClockSamples hostClocks, String host, long error, long ageNanos) {

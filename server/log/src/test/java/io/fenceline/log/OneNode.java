@@ -32,6 +32,7 @@ import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.time.WallClocks;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +48,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A core on a real store, with a log of one node and a clock that the test moves. */
 final class OneNode implements ReplicatedLog, Clock {
@@ -72,13 +75,19 @@ final class OneNode implements ReplicatedLog, Clock {
   boolean clockAtFault;
   long wallErrorMicros;
 
-  /** How far the other nodes' wall clocks are ahead of this one's, or behind it if negative. */
+  /** How far a second node's wall clock is ahead of this one's, or behind it if negative. */
   long othersAheadMicros;
+
+  /** The same for the third of three, or null while it is away. */
+  @Nullable Long thirdAheadMicros;
 
   /** As on a real node until it restarts: the time covers both readings of a clock that stepped. */
   boolean straddles;
 
   long errorAtStartMicros;
+
+  /** As on a real node: a request's time takes in the sampled hosts' clocks. */
+  boolean checksHosts;
 
   /** How far the clock moves while a revoke is applied. */
   long nanosPerRevoke;
@@ -116,8 +125,8 @@ final class OneNode implements ReplicatedLog, Clock {
                 this,
                 this,
                 hostClocks,
-                () -> now().time().toMoment(),
-                () -> hostClocks.forEndDates(this::now),
+                () -> checksHosts ? hostClocks.check(this::now) : now().time().toMoment(),
+                hostClocks::against,
                 random,
                 LeaseTerms.DEFAULT,
                 meters,
@@ -392,10 +401,15 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   @Override
-  public Stamp byWallClocks() {
+  public WallClocks wallClocks() {
     long own = wallMicros();
-    long others = own + othersAheadMicros;
-    return new Stamp(bootNanos(), new Interval(Math.min(own, others), Math.max(own, others)));
+    List<Interval> heard =
+        Stream.concat(
+                Stream.of(own, own + othersAheadMicros),
+                Stream.ofNullable(thirdAheadMicros).map(ahead -> own + ahead))
+            .map(micros -> new Interval(micros, micros))
+            .toList();
+    return new WallClocks(bootNanos(), heard, 3);
   }
 
   @Override

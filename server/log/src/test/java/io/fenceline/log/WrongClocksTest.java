@@ -124,7 +124,9 @@ class WrongClocksTest extends OnOneNode {
 
     assertThat(isHeld()).isTrue();
     assertThat(node.ledger.revokeCount()).isZero();
-    assertThat(node.confirmTime(node.wallMicros()).getRejection().getReason()).contains("disagree");
+    assertThat(node.confirmTime(20 * HOUR_MICROS).getRejection().getReason())
+        .startsWith("nothing was confirmed");
+    assertThat(isHeld()).isTrue();
   }
 
   @Test

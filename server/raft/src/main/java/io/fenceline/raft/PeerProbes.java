@@ -24,6 +24,7 @@ import io.fenceline.raft.time.ClusterTime.Anchor;
 import io.fenceline.raft.time.ClusterTime.Reading;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.time.WallClocks;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
@@ -394,17 +395,13 @@ final class PeerProbes {
     return new Stamp(nowNanos, time);
   }
 
-  Stamp byWallClocks() {
+  WallClocks wallClocks() {
     List<Reading> readings = new ArrayList<>();
     heard.values().forEach(answer -> readings.add(answer.ofWallClock()));
     long nowNanos = clock.bootNanos();
     long wallMicros = clock.wallMicros();
     int members = jraft.recentMembership().current().size();
-    return new Stamp(
-        nowNanos,
-        readings.size() < members / 2
-            ? Interval.ANY
-            : ClusterTime.now(nowNanos, new Interval(wallMicros, wallMicros), readings, members));
+    return ClusterTime.heard(nowNanos, new Interval(wallMicros, wallMicros), readings, members);
   }
 
   void believeWallClock() {

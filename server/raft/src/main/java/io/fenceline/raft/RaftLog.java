@@ -30,6 +30,7 @@ import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.Storage;
 import io.fenceline.raft.storage.VmGeneration;
 import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.time.WallClocks;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.PeerServer;
 import io.fenceline.raft.transport.Peers;
@@ -359,8 +360,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public Stamp byWallClocks() {
-    return probes.byWallClocks();
+  public WallClocks wallClocks() {
+    return probes.wallClocks();
   }
 
   @Override

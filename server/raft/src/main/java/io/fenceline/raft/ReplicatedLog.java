@@ -1,6 +1,7 @@
 package io.fenceline.raft;
 
 import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.time.WallClocks;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,11 +54,12 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
-   * What most nodes' wall clocks read. After they have stepped, {@link #now} covers both the old
-   * and the new time, and this gives only the new one.
+   * What the members' wall clocks read. After one has stepped, {@link #now} allows for both its old
+   * and its new time, and this gives only the new one.
    */
-  default Stamp byWallClocks() {
-    return roughlyNow();
+  default WallClocks wallClocks() {
+    Stamp agreed = roughlyNow();
+    return new WallClocks(agreed.bootNanos(), List.of(agreed.time()), 1);
   }
 
   /** Has {@link #now} forget what this node's wall clock read before it stepped. */

@@ -7,6 +7,7 @@ import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.HostsTime;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
@@ -218,7 +219,7 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
                 program,
                 new HostClockSamples(),
                 () -> now().time().toMoment(),
-                () -> new HostClockSamples().forEndDates(this::now),
+                _ -> HostsTime.UNKNOWN,
                 random,
                 world.terms,
                 meters,

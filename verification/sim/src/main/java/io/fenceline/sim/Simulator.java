@@ -63,6 +63,9 @@ public final class Simulator {
         ClockSimulation clocks = new ClockSimulation(seed, trace);
         clocks.run();
         tally.addAll(clocks.tally);
+        MinorityClockSimulation minority = new MinorityClockSimulation(seed, trace);
+        minority.run();
+        tally.addAll(minority.tally);
         return Optional.empty();
       }
       if (LiftingTableSimulation.covers(seed)) {

@@ -13,6 +13,7 @@ import com.google.common.hash.Hashing;
 import io.fenceline.api.NodeKeys;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
+import io.fenceline.api.http.Access;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
@@ -84,7 +85,8 @@ public record CredentialEndpoints(
     if (call.token().session() != null) {
       throw FORBIDDEN.because("a sign-in is not renewed; run 'fenceline login' again");
     }
-    Token token = keys.tokens().renew(call.token(), now());
+    Instant now = Access.timeFor(log.service(), call.token()).orElseGet(this::now);
+    Token token = keys.tokens().renew(call.token(), now);
     Reply reply = describe(token);
     return token.equals(call.token())
         ? Future.succeededFuture(reply)

@@ -13,8 +13,12 @@ import io.fenceline.api.endpoint.Confinement;
 import io.fenceline.api.signin.TrustedIssuers;
 import io.fenceline.log.LogNode;
 import io.fenceline.log.Service;
+import io.fenceline.log.time.LogClock;
 import io.vertx.core.Future;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -104,9 +108,20 @@ public record Access(Tokens tokens, Service service, CredentialReport report, Ac
     call.wasConfirmed(bootNanos);
   }
 
+  /**
+   * Only the majority's time counts, so one wrong clock ends no token. If the log has not measured
+   * up to a token's start, its issuer went by the clocks' new time, and so must its end.
+   */
+  public static Optional<Instant> timeFor(Service service, Token token) {
+    return service
+        .agreedTime()
+        .filter(agreed ->
+            agreed.plus(LogClock.TOLERANCE_MICROS, ChronoUnit.MICROS).isAfter(token.starts()))
+        .or(service::wallTime);
+  }
+
   private void refuseIfEnded(Token token) {
-    // Only the majority's time counts, so one wrong clock ends no token.
-    if (service.agreedTime().filter(token.ends()::isBefore).isPresent()) {
+    if (timeFor(service, token).filter(token.ends()::isBefore).isPresent()) {
       throw UNAUTHENTICATED.because(
           "the %s expired at %s; %s"
               .formatted(

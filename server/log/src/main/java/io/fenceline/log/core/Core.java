@@ -14,8 +14,9 @@ import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.Sealer;
-import io.fenceline.log.time.EndTime;
+import io.fenceline.log.time.CredentialTime;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.HostsTime;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -28,6 +29,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.raft.time.Stamp;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,7 +66,7 @@ public final class Core {
       Clock clock,
       HostClockSamples hostClocks,
       Supplier<Moment> time,
-      Supplier<EndTime> endTime,
+      Function<Stamp, HostsTime> hostsTime,
       RandomGenerator random,
       LeaseTerms terms,
       MeterRegistry meters,
@@ -269,6 +271,11 @@ public final class Core {
         versions.send(knownLeader, PeerMessage.newBuilder().setCall(numbered));
       }
     }
+  }
+
+  /** Call it only while there is a leader. */
+  public CredentialTime credentialTime() {
+    return time.credentialTime(leader != null);
   }
 
   /** Sends what the calls since the last step have made due. */

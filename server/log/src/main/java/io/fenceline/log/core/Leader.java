@@ -60,6 +60,7 @@ final class Leader {
   private final long term;
   private final ReplicatedLog log;
   private final Supplier<Moment> time;
+  private final Supplier<EndTime> endTime;
   private final Function<LogEntry, CompletableFuture<ReadAhead>> reader;
   private final Ledger ledger;
   private final HostStates hosts;
@@ -99,6 +100,7 @@ final class Leader {
     this.term = term;
     this.log = log;
     this.time = time;
+    this.endTime = endTime;
     this.reader = reader;
     this.ledger = ledger;
     this.hosts = hosts;
@@ -218,9 +220,10 @@ final class Leader {
   private void order(Request request, Consumer<@Nullable Answer> then) {
     Runnable committed = stages.startCommit(request);
     requestsInFlight++;
+    Moment.Builder now = time.get().toBuilder().setDecided(endTime.get().decided());
     propose(
         LogEntry.newBuilder()
-            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(time.get())),
+            .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(now)),
         answer -> {
           requestsInFlight--;
           if (answer != null) {

@@ -8,7 +8,6 @@ import com.google.common.collect.Iterables;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
-import io.fenceline.log.time.LogClock;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.HostStatus;
@@ -56,9 +55,13 @@ public final class StatusReport {
             .setOpenHolds(ledger.holds().count())
             .setOldestHoldMicros(ledger.holds().oldestMicros())
             .setRegistryVersion(ledger.registry().version());
-    if (ledger.time().isKnown() && LogClock.isInDoubt(ledger.time().last())) {
-      status.setDoubtedTime(ledger.time().last()).setHeldEnds(ledger.doubtedEnds().count());
-    }
+    ledger
+        .time()
+        .doubt()
+        .ifPresent(time ->
+            status
+                .setDoubtedTime(time)
+                .setHeldEnds(ledger.doubtedEnds().mostBy(time.getWallMicros())));
     hosts
         .lastKillNanos()
         .ifPresent(

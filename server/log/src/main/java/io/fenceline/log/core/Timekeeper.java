@@ -1,14 +1,19 @@
 package io.fenceline.log.core;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.time.CredentialTime;
 import io.fenceline.log.time.EndTime;
+import io.fenceline.log.time.HostsTime;
 import io.fenceline.log.time.LogClock;
+import io.fenceline.log.time.MajorityClock;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.LogTime;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.time.WallClocks;
+import io.fenceline.raft.time.WallClocks.Majority;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
@@ -21,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * has measured more. Call it only while there is a leader, since a lone node has one clock.
  */
 final class Timekeeper {
-  /** While the nodes disagree by more, as they do until each has stepped, nothing is concluded. */
-  private static final long WIDEST_MICROS = TimeUnit.SECONDS.toMicros(10);
+  /** A follower tells the leader once it has measured so much more. */
+  private static final long TELL_MICROS = TimeUnit.SECONDS.toMicros(10);
 
   private static final long COMMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TELL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,15 +35,17 @@ final class Timekeeper {
   /** A change of the doubt by less than this waits for the next commit. */
   private static final long NEWS_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-  private record Reading(EndTime plain, LogTime time, boolean nodesAgree) {}
+  private record Reading(EndTime ends, LogTime time, boolean isKnown) {}
 
   private final Core.Setting setting;
   private final Ledger ledger;
+  private final MajorityClock majority;
   private final LogClock clock;
   private @Nullable LogTime proposed;
   private long proposedNanos;
   private long toldNanos;
   private boolean doubted;
+  private @Nullable CredentialTime credentials;
 
   /** When this node last followed a leader of an earlier release. */
   private @Nullable Stamp watched;
@@ -46,30 +53,47 @@ final class Timekeeper {
   Timekeeper(Core.Setting setting, Ledger ledger) {
     this.setting = setting;
     this.ledger = ledger;
+    majority = new MajorityClock(setting.hostClocks().measured());
     clock = new LogClock(setting.hostClocks().measured());
     toldNanos = setting.clock().bootNanos() - TELL_NANOS;
   }
 
   /** For a leader. */
   EndTime endTime() {
-    Reading now = read(true);
-    EndTime adjusted = now.plain().within(now.time());
-    return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON ? adjusted : adjusted.withoutHolds();
+    return read(true).ends();
+  }
+
+  /** A node that hears its leader and too few others goes by the committed time. */
+  CredentialTime credentialTime(boolean leads) {
+    Reading now = read(leads);
+    boolean byOwn = now.isKnown() || !ledger.time().isKnown();
+    credentials = CredentialTime.of(byOwn ? now.time() : ledger.time().last(), credentials);
+    return credentials;
   }
 
   private Reading read(boolean leads) {
-    EndTime plain = setting.endTime().get();
-    Stamp wall = setting.log().byWallClocks();
-    long earliest = wall.time().earliestMicros();
-    boolean agree = wall.time().latestMicros() - earliest <= WIDEST_MICROS;
-    long wallMicros = agree ? earliest : Math.max(earliest, plain.passedMicros());
+    WallClocks clocks = setting.log().wallClocks();
+    boolean known = clocks.areKnown();
+    Majority nodes = majority.read(clocks, ledger.time().last());
+    long wallMicros = known ? nodes.time().earliestMicros() : nodes.likelyMicros();
     LogTime logged =
         ledger.time().isKnown()
             ? ledger.time().last()
             : Objects.requireNonNullElseGet(proposed, () -> first(wallMicros));
     boolean isVouchedFor = !ledger.time().isKnown() && logged.getWallMicros() == wallMicros;
-    LogTime time = clock.read(wall.bootNanos(), wallMicros, agree, logged, leads && !isVouchedFor);
-    if (agree) {
+    // A follower's measurement must rest on a committed time.
+    boolean counts = known && (leads || ledger.time().isKnown());
+    LogTime measured =
+        clock.read(clocks.bootNanos(), wallMicros, counts, logged, leads && !isVouchedFor);
+    HostsTime hosts = setting.hostsTime().apply(new Stamp(clocks.bootNanos(), nodes.likely()));
+    boolean takesHolds = ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON;
+    LogTime time =
+        measured.toBuilder()
+            .setSplitMicros(nodes.splitMicros())
+            .setHostsBehindMicros(
+                takesHolds && hosts.areBehind() ? nodes.likelyMicros() - hosts.passedMicros() : 0)
+            .build();
+    if (counts) {
       boolean doubts = LogClock.isInDoubt(time);
       if (doubted && !doubts) {
         // What this node's wall clock read before is now known to have been wrong.
@@ -77,8 +101,11 @@ final class Timekeeper {
       }
       doubted = doubts;
     }
-    clock.measured().ifPresent(setting.hostClocks()::keep);
-    return new Reading(plain, time, agree);
+    clock
+        .measured()
+        .filter(own -> own.bootNanos() == clocks.bootNanos())
+        .ifPresent(own -> setting.hostClocks().keep(new LogClock.Measured(own.bootNanos(), time)));
+    return new Reading(EndTime.of(nodes, hosts, measured, takesHolds), time, known);
   }
 
   /**
@@ -117,9 +144,10 @@ final class Timekeeper {
       return;
     }
     Reading now = read(true);
-    if (now.nodesAgree()
+    if (now.isKnown()
         && (proposed == null
-            || nowNanos - proposedNanos >= COMMIT_NANOS
+            || nowNanos - proposedNanos
+                >= (isDisputed(now.time()) || isDisputed(proposed) ? TELL_NANOS : COMMIT_NANOS)
             || isNews(now.time(), proposed))) {
       proposed = now.time();
       proposedNanos = nowNanos;
@@ -129,6 +157,10 @@ final class Timekeeper {
     }
   }
 
+  private static boolean isDisputed(LogTime time) {
+    return time.getSplitMicros() != 0 || time.getHostsBehindMicros() != 0;
+  }
+
   private static boolean isNews(LogTime now, LogTime before) {
     long seen = now.getWallMicros() - before.getWallMicros();
     return Math.abs(now.getLeastMicros() - before.getLeastMicros() - seen) > NEWS_MICROS
@@ -136,7 +168,10 @@ final class Timekeeper {
   }
 
   void follow(boolean leaderIsOlder, Consumer<LogTime> tellLeader, long nowNanos) {
-    watched = leaderIsOlder ? setting.log().byWallClocks() : watched;
+    if (leaderIsOlder && !ledger.time().isKnown()) {
+      WallClocks clocks = setting.log().wallClocks();
+      watched = new Stamp(clocks.bootNanos(), majority.read(clocks, ledger.time().last()).time());
+    }
     if (!ledger.founded() || !ledger.time().isKnown()) {
       return;
     }
@@ -145,7 +180,7 @@ final class Timekeeper {
     long more =
         (own.getLeastMicros() - own.getWallMicros())
             - (logged.getLeastMicros() - logged.getWallMicros());
-    if (more > WIDEST_MICROS && nowNanos - toldNanos >= TELL_NANOS) {
+    if (more > TELL_MICROS && nowNanos - toldNanos >= TELL_NANOS) {
       toldNanos = nowNanos;
       tellLeader.accept(own);
     }
@@ -153,13 +188,14 @@ final class Timekeeper {
 
   /** Takes the wall clocks on trust, if they read the time that an operator has given. */
   void confirm(long trueMicros, Proposer log, Consumer<Reply> reply) {
-    Reading now = read(true);
-    long wallMicros = now.time().getWallMicros();
-    if (!now.nodesAgree() || !LogClock.isNear(wallMicros, trueMicros)) {
+    WallClocks heard = setting.log().wallClocks();
+    long wallMicros =
+        majority.confirm(heard, ledger.time().last(), trueMicros).time().earliestMicros();
+    if (!heard.areKnown() || !LogClock.isNear(wallMicros, trueMicros)) {
       String clocks =
-          now.nodesAgree()
+          heard.areKnown()
               ? "read " + Instant.EPOCH.plus(wallMicros, ChronoUnit.MICROS)
-              : "disagree with each other";
+              : "have not been heard lately";
       reply.accept(
           Calls.rejected(
               Rejection.Kind.KIND_ENDS_ANOTHER,

@@ -59,16 +59,19 @@ record Confirmations(
         IntStream.range(0, request.getItemsCount())
             .boxed()
             .flatMapToLong(i -> endsOf(request.getItems(i), patients.of(i))));
+    // A grant that is not confirmed is revoked in the end, so a doubt must not refuse it.
+    long endedMicros = RequestTime.surelyMicros(ordered, ordered.getLatestMicros());
+    long nowMicros = RequestTime.surelyMicros(ordered, ordered.getEarliestMicros());
     int confirmed = 0;
     for (int i = 0; i < request.getItemsCount(); i++) {
       ConfirmItem item = request.getItems(i);
       ConfirmOutcome outcome =
-          judge(item, patients.of(i), request.getExportedMicros(), ordered.getLatestMicros());
+          judge(item, patients.of(i), request.getExportedMicros(), endedMicros);
       answer.addConfirmed(outcome);
       if (outcome == ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED) {
-        confirmed += free(item, patients.of(i), ordered.getEarliestMicros());
+        confirmed += free(item, patients.of(i), nowMicros);
       } else if (outcome == ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED_EARLIER) {
-        correctEnd(item, patients.of(i), request.getExportedMicros(), ordered.getEarliestMicros());
+        correctEnd(item, patients.of(i), request.getExportedMicros(), nowMicros);
       }
     }
     patients.write();

@@ -7,6 +7,7 @@ import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.Hold;
 import io.fenceline.protocol.pb.HoldRequest;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.LiftRequest;
@@ -16,6 +17,7 @@ import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,10 @@ public final class DoubtedEnds {
   /** The case of these holds. */
   public static final String CASE = "(clock jump)";
 
-  /** An administrator who knows the time may close such a hold sooner. */
+  /** An administrator may revoke such a grant sooner, or free one whose end has been moved. */
   private static final int RANK = 2;
+
+  private static final int FIRST_VERSION_OF_FIRM_HOLDS = 9;
 
   /** It is part of the format of entries. */
   private static final int BATCH = 2_000;
@@ -46,6 +50,8 @@ public final class DoubtedEnds {
   private static final int CARRIERS = 3;
 
   private static final int ANNOUNCED_BY_EACH = 60_000;
+
+  private static final long COUNTED_WITHIN_MICROS = TimeUnit.SECONDS.toMicros(1);
 
   private final Rows rows;
   private final Epochs epochs;
@@ -68,6 +74,15 @@ public final class DoubtedEnds {
     return head.getDoubtedEnds() + announced.count();
   }
 
+  /**
+   * No more grants than this are revoked if that time is confirmed. For the moment in which a mass
+   * of ends has yet to be announced, and so counted, it is all live grants.
+   */
+  public long mostBy(long micros) {
+    long live = epochs.apps().liveGrants();
+    return ends.fedBeforeMicros() < micros - COUNTED_WITHIN_MICROS ? live : Math.min(count(), live);
+  }
+
   public boolean isEmpty() {
     return head.getDoubtedEnds() == 0;
   }
@@ -75,6 +90,18 @@ public final class DoubtedEnds {
   /** Whether an entry with these times would close a hold. It reads the store. */
   public boolean hasDue(Settling times) {
     return !isEmpty() && !announced.exist() && !due(times, 1).isEmpty();
+  }
+
+  /**
+   * Whether only this hold enforces an end that its grant still has, so that it may not be lifted.
+   */
+  static boolean enforces(Hold hold, Patient patient, Epochs epochs, Rows rows) {
+    return hold.getRequester().equals(EndDates.REQUESTER)
+        && RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_FIRM_HOLDS
+        && epochs.find(patient, hold.getTarget()).stream()
+            .map(patient::get)
+            .anyMatch(grant ->
+                epochs.isLive(grant) && rows.get(key(grant.getEndsMicros(), hold.getId())) != null);
   }
 
   void apply(Expiry expiry) {

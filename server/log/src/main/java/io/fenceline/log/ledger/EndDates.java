@@ -161,11 +161,13 @@ public final class EndDates {
   /** What has passed even if the wall clocks are as far ahead as they may be. */
   long surelyMicros(Moment ordered) {
     long ahead = LoggedTime.aheadMicros(epochs.head());
-    return isWary()
-        ? Math.min(
-            ordered.getEarliestMicros(),
-            ahead == 0 ? Long.MAX_VALUE : ordered.getLatestMicros() - ahead)
-        : ordered.getEarliestMicros() - ahead;
+    long byEdges =
+        isWary()
+            ? Math.min(
+                ordered.getEarliestMicros(),
+                ahead == 0 ? Long.MAX_VALUE : ordered.getLatestMicros() - ahead)
+            : ordered.getEarliestMicros() - ahead;
+    return RequestTime.surelyMicros(ordered, byEdges);
   }
 
   /**

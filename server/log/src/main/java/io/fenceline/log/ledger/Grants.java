@@ -316,7 +316,7 @@ final class Grants {
       return Refusal.REFUSAL_HELD;
     }
     Integer place = live(patient, places);
-    long nowMicros = place != null ? ends.surelyMicros(ordered) : ordered.getEarliestMicros();
+    long nowMicros = place != null ? ends.surelyMicros(ordered) : RequestTime.wallMicros(ordered);
     boolean inTime = !EndDates.hasPassed(item.getEndsMicros(), nowMicros);
     if (place != null) {
       ends.set(patient, place, item, false, ordered);
@@ -328,7 +328,7 @@ final class Grants {
       grantedAgain += places.isEmpty() ? 0 : 1;
       places.removeIf(other -> epochs.of(patient.get(other)) != expectedEpoch);
       place = places.isEmpty() ? add(patient, target) : places.getFirst();
-      makeLive(patient, place, expectedEpoch, nowMicros);
+      makeLive(patient, place, expectedEpoch, RequestTime.stampMicros(ordered));
       ends.set(patient, place, item, true, ordered);
     }
     return inTime ? null : Refusal.REFUSAL_END_PASSED;

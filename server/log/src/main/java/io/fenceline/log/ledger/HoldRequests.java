@@ -286,6 +286,14 @@ record HoldRequests(
             "nothing was lifted, since the grant of hold %d can take no further hold; turn it into a revoke, and grant anew"
                 .formatted(open.get(i).getId()));
       }
+      // The log takes an end out of doubt before it lifts that hold itself.
+      if (!request.getRequester().equals(EndDates.REQUESTER)
+          && DoubtedEnds.enforces(open.get(i), patients.of(i), cells.epochs(), rows)) {
+        throw new Rejected(
+            Rejection.Kind.KIND_INVALID,
+            "nothing was lifted, since hold %d stands for an end date that may have come; end the doubt with 'fenceline time confirm', or extend the grant first"
+                .formatted(open.get(i).getId()));
+      }
     }
     for (int i = 0; i < open.size(); ) {
       String reference = open.get(i).getCaseReference();

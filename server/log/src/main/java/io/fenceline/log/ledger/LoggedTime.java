@@ -3,6 +3,7 @@ package io.fenceline.log.ledger;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.LogTime;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** The time as the log last committed it. {@code LogClock} says how it advances. */
 public final class LoggedTime {
@@ -25,9 +26,27 @@ public final class LoggedTime {
     return head.hasTime();
   }
 
-  /** Only once it {@link #isKnown}. */
+  /** All zero until it {@link #isKnown}. */
   public LogTime last() {
     return head.getTime();
+  }
+
+  /** The last time, if it was in doubt, with bounds that take in every cause of that. */
+  public Optional<LogTime> doubt() {
+    LogTime time = head.getTime();
+    long wall = time.getWallMicros();
+    boolean disputed = time.getSplitMicros() != 0 || time.getHostsBehindMicros() != 0;
+    if (!disputed && time.getLeastMicros() == wall && time.getMostMicros() == wall) {
+      return Optional.empty();
+    }
+    LogTime.Builder bounds = time.toBuilder();
+    if (time.getHostsBehindMicros() != 0) {
+      bounds.setLeastMicros(Math.min(time.getLeastMicros(), wall - time.getHostsBehindMicros()));
+    }
+    if (time.getSplitMicros() != 0) {
+      bounds.setMostMicros(Math.max(time.getMostMicros(), wall + time.getSplitMicros()));
+    }
+    return Optional.of(bounds.build());
   }
 
   /** A time that had passed when the last request was put in order, or 0. */

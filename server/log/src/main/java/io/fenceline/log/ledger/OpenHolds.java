@@ -140,7 +140,8 @@ public final class OpenHolds {
             .setPlacedByMicros(
                 Math.max(
                     accepted.getLatestMicros(),
-                    accepted.getEarliestMicros() + LoggedTime.behindMicros(head)))
+                    RequestTime.possiblyMicros(
+                        accepted, accepted.getEarliestMicros() + LoggedTime.behindMicros(head))))
             .build()
         : hold;
   }

@@ -1,14 +1,18 @@
 package io.fenceline.log.time;
 
 import com.google.common.primitives.Longs;
+import io.fenceline.protocol.pb.Decided;
 import io.fenceline.protocol.pb.LogTime;
 import io.fenceline.protocol.pb.Settling;
+import io.fenceline.raft.time.WallClocks;
+import io.fenceline.raft.time.WallClocks.Majority;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The time as end dates see it, in microseconds since 1970.
+ * The time by which the leader decides, in microseconds since 1970. Access stops by the latest time
+ * that is possible, and whatever cannot be undone waits for the earliest.
  *
- * @param passedMicros ends up to here have come, and are revoked
+ * @param passedMicros ends up to here are taken: revoked, or held in a doubt
  * @param likelyMicros withholding a lease can be undone, so it goes by this
  * @param inDoubt whether those ends are only held, since they may not have come
  * @param surelyMicros this has passed whichever time is right
@@ -24,31 +28,44 @@ public record EndTime(
   }
 
   /**
-   * An end is held by the latest time that may be right, and revoked by the earliest. This time may
-   * lag wall clocks that have stepped ahead, since a node allows for its old reading too.
+   * Nothing is revoked early if most nodes or most sampled hosts are right, and nothing is stopped
+   * late if most nodes are.
+   *
+   * @param takesHolds a log that cannot hold leaves an end that the nodes doubt, and so withholds
+   *     every lease for it. It does not stop all work for its hosts' clocks.
    */
-  public EndTime within(LogTime time) {
-    if (!LogClock.isInDoubt(time)) {
-      return new EndTime(passedMicros, likelyMicros, false, surelyMicros, time.getWallMicros());
+  public static EndTime of(Majority nodes, HostsTime hosts, LogTime measured, boolean takesHolds) {
+    long wall = measured.getWallMicros();
+    long surely =
+        Longs.min(nodes.time().earliestMicros(), hosts.passedMicros(), measured.getLeastMicros());
+    if (nodes.isSplit() || LogClock.isInDoubt(measured) || (takesHolds && hosts.areBehind())) {
+      long possibly = Math.max(nodes.likelyMicros(), measured.getMostMicros());
+      return new EndTime(takesHolds ? possibly : surely, possibly, true, surely, wall);
     }
-    long behindMicros = Math.max(0, time.getMostMicros() - time.getWallMicros());
-    return new EndTime(
-        Math.max(passedMicros, time.getWallMicros()) + behindMicros,
-        likelyMicros + behindMicros,
-        true,
-        Math.min(passedMicros, time.getLeastMicros()),
-        time.getWallMicros());
+    long likely =
+        hosts.areBehind()
+            ? Math.min(nodes.likelyMicros(), surely + WallClocks.SAME_MICROS)
+            : nodes.likelyMicros();
+    return new EndTime(surely, likely, false, surely, wall);
   }
 
-  /** A log that cannot hold leaves an end that is in doubt, and so withholds every lease for it. */
-  public EndTime withoutHolds() {
-    return new EndTime(surelyMicros, likelyMicros, inDoubt, surelyMicros, wallMicros);
+  /** For a request's entry. */
+  public Decided decided() {
+    return Decided.newBuilder()
+        .setSurelyMicros(surelyMicros)
+        .setWallMicros(wallMicros)
+        .setPossiblyMicros(possiblyMicros())
+        .build();
   }
 
   public Settling settling() {
     return Settling.newBuilder()
         .setEndedMicros(surelyMicros)
-        .setStandingMicros(Longs.max(passedMicros, likelyMicros, wallMicros) + SOON_MICROS)
+        .setStandingMicros(possiblyMicros() + SOON_MICROS)
         .build();
+  }
+
+  private long possiblyMicros() {
+    return Math.max(likelyMicros, wallMicros);
   }
 }

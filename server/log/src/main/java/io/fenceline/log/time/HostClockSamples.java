@@ -9,6 +9,7 @@ import io.fenceline.raft.time.ClusterTime;
 import io.fenceline.raft.time.ClusterTime.Reading;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
+import io.fenceline.raft.time.WallClocks;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,12 +44,6 @@ public final class HostClockSamples {
 
   /** After a dispute no clock is trusted for this long, and each may have drifted for as long. */
   private static final long DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  /**
-   * Leases go by the nodes' time while hosts are at most this far behind it. A larger figure would
-   * let nodes that run ahead withhold leases for ends that cannot be revoked yet.
-   */
-  private static final long TOLERATED_LAG_MICROS = TimeUnit.MILLISECONDS.toMicros(300);
 
   /** Linux keeps the time as signed nanoseconds since 1970. */
   private static final long LAST_MICROS = Long.MAX_VALUE / 1_000;
@@ -117,22 +112,22 @@ public final class HostClockSamples {
   }
 
   /**
-   * The time for end dates. A receipt's time may be widened at will and stay true, but each
-   * microsecond by which this is too early lets access go on. So it allows only for what some clock
-   * says, and old samples that agree with the nodes count only for want of recent ones.
+   * What most of the newest samples say, however far the rest are from them. Old samples that agree
+   * with the nodes count only for want of recent ones. Call it on the thread that adds samples.
    */
-  public EndTime forEndDates(Supplier<Stamp> nodesNow) {
-    List<Sample> earlier = latest;
-    Stamp nodes = nodesNow.get();
+  public HostsTime against(Stamp nodes) {
     long nowNanos = nodes.bootNanos();
-    List<Sample> newest = newest(earlier, nowNanos);
+    List<Sample> newest = newest(latest, nowNanos);
     boolean anyRecent = newest.stream().anyMatch(each -> each.isRecent(nowNanos));
     List<Interval> hosts = times(newest, each -> !anyRecent || each.isInformative(nodes), nowNanos);
-    long passed = ClusterTime.combine(nodes.time(), hosts).earliestMicros();
-    long byNodes = nodes.time().earliestMicros();
-    // A host that returns may ask for a lease just before its clock is read.
-    return new EndTime(
-        passed, anyRecent ? Math.min(byNodes, passed + TOLERATED_LAG_MICROS) : byNodes);
+    if (hosts.isEmpty()) {
+      return HostsTime.UNKNOWN;
+    }
+    long[] starts = hosts.stream().mapToLong(Interval::earliestMicros).sorted().toArray();
+    long[] ends = hosts.stream().mapToLong(Interval::latestMicros).sorted().toArray();
+    int most = hosts.size() / 2;
+    boolean behind = nodes.time().earliestMicros() - ends[most] > WallClocks.SAME_MICROS;
+    return new HostsTime(starts[most], behind && !isOutvoted(nodes, latest));
   }
 
   /** A host that is between two agents is still read, and so still counts. */

@@ -60,11 +60,11 @@ public final class LogClock {
   }
 
   /**
-   * The time now. Later readings go on from it only if the nodes agree on the wall time, and a
+   * The time now. Later readings go on from it only if most nodes' clocks are known, and a
    * follower's only if it rests on a measurement, since it may yet replay a later committed time.
    */
   public LogTime read(
-      long bootNanos, long wallMicros, boolean nodesAgree, LogTime logged, boolean leads) {
+      long bootNanos, long wallMicros, boolean clocksAreKnown, LogTime logged, boolean leads) {
     Measured from = own != null && isSameTrust(own.time(), logged) ? own : null;
     long gap = wallMicros - logged.getWallMicros();
     boolean isFresh = isNear(gap, 0);
@@ -95,7 +95,7 @@ public final class LogClock {
     }
     LogTime now = at(logged, wallMicros, least, Math.max(most, least));
     now = isInDoubt(now) ? now : at(logged, wallMicros, wallMicros, wallMicros);
-    if (nodesAgree && (leads || isFresh || from != null)) {
+    if (clocksAreKnown && (leads || isFresh || from != null)) {
       own = new Measured(bootNanos, now);
       adopted = isFresh ? logged : adopted;
     }

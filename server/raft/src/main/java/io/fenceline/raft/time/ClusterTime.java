@@ -11,10 +11,11 @@ import java.util.List;
 /**
  * Works out the time from the wall clocks of nodes and hosts. It reads no clock itself.
  *
- * <p><b>The problem.</b> A receipt states when a revoke was accepted and when it was complete, and
- * a grant may have an end date. Any machine's wall clock can be wrong, or can step, and a receipt
- * must not be false because of it. So the time is never one clock's reading, but an interval that
- * holds the true time. Leases do not use it: they count on each machine's boot clock.
+ * <p><b>The problem.</b> A receipt states when a revoke was accepted and when it was complete. Any
+ * machine's wall clock can be wrong, or can step, and a receipt must not be false because of it. So
+ * the time is never one clock's reading, but an interval that holds the true time. Leases do not
+ * use it: they count on each machine's boot clock. Nor do end dates, which go by {@link
+ * WallClocks}.
  *
  * <p><b>The algorithm</b> is Marzullo's fault-tolerant intersection of intervals ("Tolerating
  * failures of continuous-valued sensors", 1990), from which NTP's clock selection also comes. Each
@@ -75,6 +76,12 @@ public final class ClusterTime {
 
   /** The time at {@code nowNanos}, given this node's own clock and the latest from the others. */
   public static Interval now(long nowNanos, Interval own, List<Reading> others, int members) {
+    WallClocks clocks = heard(nowNanos, own, others, members);
+    return agree(clocks.heard(), clocks.members());
+  }
+
+  /** The clocks that count at {@code nowNanos}. */
+  public static WallClocks heard(long nowNanos, Interval own, List<Reading> others, int members) {
     List<Interval> fresh = new ArrayList<>(List.of(own));
     List<Interval> all = new ArrayList<>(fresh);
     for (Reading reading : others) {
@@ -85,7 +92,8 @@ public final class ClusterTime {
       }
     }
     // An old reading is wide enough to agree with anything, so it is used only for want of others.
-    return agree(fresh.size() > members / 2 ? fresh : all, Math.max(members, all.size()));
+    return new WallClocks(
+        nowNanos, fresh.size() > members / 2 ? fresh : all, Math.max(members, all.size()));
   }
 
   /**
@@ -151,7 +159,7 @@ public final class ClusterTime {
   }
 
   private static boolean isNarrow(Interval time) {
-    return time.latestMicros() - time.earliestMicros() <= NARROW_MICROS;
+    return time.widthMicros() <= NARROW_MICROS;
   }
 
   private static Interval withClockError(long earliestMicros, long latestMicros) {

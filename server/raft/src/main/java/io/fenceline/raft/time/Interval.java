@@ -37,6 +37,16 @@ public record Interval(long earliestMicros, long latestMicros) {
         Math.min(earliestMicros, other.earliestMicros), Math.max(latestMicros, other.latestMicros));
   }
 
+  /** Only of one that overlaps. */
+  Interval intersection(Interval other) {
+    return new Interval(
+        Math.max(earliestMicros, other.earliestMicros), Math.min(latestMicros, other.latestMicros));
+  }
+
+  long widthMicros() {
+    return latestMicros - earliestMicros;
+  }
+
   /** How far apart they are; negative if they overlap. */
   long gapMicros(Interval other) {
     return Math.max(earliestMicros, other.earliestMicros)

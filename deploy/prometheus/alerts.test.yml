@@ -50,7 +50,7 @@ tests:
       - alertname: FencelineSlowHost
         eval_time: 25s
         exp_alerts:
-          - exp_labels: { instance: n1, host: h3, severity: warning }
+          - exp_labels: { host: h3, severity: warning }
             exp_annotations: { summary: Most receipts wait 900ms for the host h3. }
   - name: an agent's restart hides no kill
     interval: 5s
@@ -133,3 +133,26 @@ tests:
       - expr: count(ALERTS{alertname="FencelineAppsRunningOut", alertstate="firing"})
         eval_time: 12m
         exp_samples: [{ labels: "{}", value: 1 }]
+  - name: a node that has yet to join seems to have all apps left, and raises none
+    interval: 1m
+    input_series:
+      - { series: 'fenceline_apps_left{instance="n1"}', values: 975000x18 }
+      - { series: 'fenceline_apps_left{instance="n4"}', values: 1000000x9 975000x9 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FencelineAppsRunningOut"}', eval_time: 12m, exp_samples: [] }
+  - name: an election ends no alarm, and the end of its cause does
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_node_leads{instance="n1"}', values: 1x70 0x20 }
+      - { series: 'fenceline_node_leads{instance="n2"}', values: 0x71 1x19 }
+      - { series: 'fenceline_hosts_expired{instance="n1"}', values: 1x91 }
+      - { series: 'fenceline_hosts_expired{instance="n2"}', values: 1x80 0x10 }
+      - { series: 'fenceline_components_absent{instance="n1"}', values: 1x91 }
+      - { series: 'fenceline_components_absent{instance="n2"}', values: 1x80 0x10 }
+      - { series: 'fenceline_hosts_in_trouble{instance="n1"}', values: 1x91 }
+      - { series: 'fenceline_hosts_in_trouble{instance="n2"}', values: 1x80 0x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 365s
+        exp_samples: [{ labels: "{}", value: 3 }]
+      - { expr: ALERTS, eval_time: 410s, exp_samples: [] }

@@ -24,26 +24,27 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} hosts have gone more than half a lease without renewing."
+      # These three take the last leader's word, so that an election neither ends them nor restarts their wait.
       - alert: FencelineHostFenced
-        expr: (fenceline_hosts_expired > 0) and on (instance) (fenceline_node_leads == 1)
+        expr: last_over_time(max(fenceline_hosts_expired and on (instance) fenceline_node_leads == 1)[1m:5s]) > 0
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} hosts have no lease, and their components refuse all work."
       - alert: FencelineComponentAbsent
-        expr: (fenceline_components_absent > 0) and on (instance) (fenceline_node_leads == 1)
+        expr: last_over_time(max(fenceline_components_absent and on (instance) fenceline_node_leads == 1)[1m:5s]) > 0
         for: 5m
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} declared components are not registered, so no receipt covers them."
       - alert: FencelineHostClockOrTable
-        expr: (fenceline_hosts_in_trouble > 0) and on (instance) (fenceline_node_leads == 1)
+        expr: last_over_time(max(fenceline_hosts_in_trouble and on (instance) fenceline_node_leads == 1)[1m:5s]) > 0
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} hosts have trouble, such as a drifting clock or slow answers. The status names it."
       - alert: FencelineSlowHost
-        expr: (fenceline_slow_host_wait_seconds > 0) and on (instance) (fenceline_node_leads == 1)
+        expr: max by (host) (fenceline_slow_host_wait_seconds and on (instance) fenceline_node_leads == 1) > 0
         for: 20s
         labels: { severity: warning }
         annotations:
@@ -103,7 +104,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is almost full. New grants will be refused, and then the node will stop."
       - alert: FencelineAppsRunningOut
-        expr: min(fenceline_apps_left) < 500000 or max(-delta(fenceline_apps_left[1h])) > 20000
+        expr: min(fenceline_apps_left) < 500000 or -delta(min(fenceline_apps_left)[1h:1m]) > 20000
         labels: { severity: warning }
         annotations:
           summary: Half of the cluster's million apps are used, or a caller is naming new ones fast. They never come back.

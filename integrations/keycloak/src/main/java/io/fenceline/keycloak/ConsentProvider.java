@@ -160,16 +160,8 @@ final class ConsentProvider extends JpaUserProvider {
     }
     var login = context.getAuthenticationSession();
     return deleted.getFederationLink() == null
-        ? !isImporting()
+        ? !Origin.isImport()
         : login != null && "delete_account".equals(login.getClientNote(Constants.KC_ACTION));
-  }
-
-  /** An import runs in a session of its own, which shows nothing of its request. */
-  static boolean isImporting() {
-    return StackWalker.getInstance()
-        .walk(frames ->
-            frames.anyMatch(
-                frame -> frame.getClassName().startsWith("org.keycloak.partialimport.")));
   }
 
   @Override
@@ -184,15 +176,19 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public void preRemove(RealmModel realm) {
-    grants.bulk.withdrawUnusedWhere(realm, "c.user.realmId = :key", realm.getId());
-    grants.bulk.withdrawWhere("g.realmId = :key", realm.getId());
+    if (Origin.isImport()) {
+      realm.getClientsStream().toList().forEach(grants.bulk::overwritten);
+    } else {
+      grants.bulk.withdrawUnusedWhere(realm, "c.user.realmId = :key", realm.getId());
+      grants.bulk.withdrawWhere("g.realmId = :key", realm.getId());
+    }
     super.preRemove(realm);
   }
 
   @Override
   public void preRemove(RealmModel realm, ClientModel client) {
     new NameLocks(grants.entities).awaitGrantsOf(ClientEntity.class, client.getId());
-    if (isImporting()) {
+    if (Origin.isImport()) {
       grants.bulk.overwritten(client);
     } else {
       grants.bulk.withdrawUnusedWhere(realm, "c.clientId = :key", client.getId());
@@ -204,8 +200,11 @@ final class ConsentProvider extends JpaUserProvider {
   @Override
   public void preRemove(ClientScopeModel scope) {
     new NameLocks(grants.entities).awaitGrantsOf(ClientScopeEntity.class, scope.getId());
-    grants.bulk.withdrawUnusedWhere(scope.getRealm(), "s.scopeId = :key", scope.getId());
-    grants.bulk.withdrawWhere("g.scopeId = :key", scope.getId());
+    // An import deletes a scope only with its realm, whose grants are held by now.
+    if (!Origin.isImport()) {
+      grants.bulk.withdrawUnusedWhere(scope.getRealm(), "s.scopeId = :key", scope.getId());
+      grants.bulk.withdrawWhere("g.scopeId = :key", scope.getId());
+    }
     super.preRemove(scope);
   }
 

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -262,8 +263,8 @@ final class Grants {
         .isEmpty();
   }
 
-  /** Ends a grant whose user has lost their patient where no write showed it, as in a directory. */
-  void endIfUnlinked(UserModel user, ClientModel client, ClientScopeModel scope) {
+  /** Holds a grant whose user seems to have lost their patient, though no write showed it. */
+  void holdIfUnlinked(UserModel user, ClientModel client, ClientScopeModel scope) {
     List<GrantEntity> stored = live(user, client, scope);
     if (stored.stream().anyMatch(row -> !TicketMapper.standsFor(user, scope, row.patient))) {
       Removal.schedule(session, user, client, scope, ids(stored));
@@ -367,11 +368,7 @@ final class Grants {
     for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
       rowOf(user, consent.getClient(), scope)
           .map(row -> entities.contains(row) ? row : imports.unused(row, consent.getCreatedDate()))
-          .map(row -> row.outdate().lost())
-          .ifPresent(row -> {
-            withdraw(row);
-            lost.note(row);
-          });
+          .ifPresent(this::hold);
     }
     rows(user, consent.getClient(), false).forEach(entities::remove);
   }
@@ -428,15 +425,30 @@ final class Grants {
             .thenApply(Grants::isRevoked);
   }
 
-  /** A grant under the present names is revoked already, and may be another's by now. */
+  /** Outdates the row, and has its grant held as a {@link LostConsent}'s before the answer. */
+  private void hold(GrantEntity row) {
+    withdrawals.add(holdLater(row));
+  }
+
+  /** The same through the outbox, for a transaction that is already committing. */
+  private GrantEntity holdLater(GrantEntity row) {
+    GrantEntity owed = row.outdate().lost();
+    entities.persist(owed);
+    lost.note(owed);
+    return owed;
+  }
+
+  /**
+   * A grant under the present names is revoked already, and may be another's by now. One under
+   * other names is held, since a mistyped setting makes the names differ too.
+   */
   private void forget(
       List<GrantEntity> rows, UserModel user, ClientModel client, ClientScopeModel scope) {
     for (GrantEntity row : rows) {
-      if (row.isOutdated() || row.isOf(user, client, scope)) {
-        entities.remove(row);
-      } else {
-        withdraw(row.spareNewer());
+      if (!row.isOutdated() && !row.isOf(user, client, scope)) {
+        hold(row);
       }
+      entities.remove(row);
     }
   }
 
@@ -492,14 +504,18 @@ final class Grants {
 
   private void withdrawLost(
       UserModel user, ClientModel client, List<String> patients, Predicate<LostEntity> which) {
-    lost.withdraw(user.getId(), patients, which.and(row -> row.clientId.equals(client.getId())))
+    lost.withdraw(
+            client.getRealm(),
+            user,
+            patients,
+            which.and(row -> row.clientId.equals(client.getId())))
         .forEach(this::withdraw);
   }
 
   /** For a user who is deleted, and may have no consent left to the apps concerned. */
   void withdrawLost(RealmModel realm, UserModel user) {
     lost.passTo(user, predecessorsRows(realm, user));
-    lost.withdraw(user.getId(), List.of(), row -> true).forEach(this::withdraw);
+    lost.withdraw(realm, user, List.of(), row -> true).forEach(this::withdraw);
   }
 
   /** The ids of the lost grants of an earlier user who had this one's username and patient. */
@@ -550,8 +566,14 @@ final class Grants {
     rows(user, client, true).forEach(withdrawals::add);
   }
 
-  /** Ends the grants of the patients that the attribute had, and no longer has. */
-  void relinked(RealmModel realm, UserModel user, String attribute, List<String> before) {
+  /**
+   * Stops the grants of the patients that the attribute had, and no longer has.
+   *
+   * @param decided whether to revoke them, and not to hold them
+   */
+  void relinked(
+      RealmModel realm, UserModel user, String attribute, List<String> before, boolean decided) {
+    Consumer<GrantEntity> stop = decided ? row -> entities.persist(row.outdate()) : this::holdLater;
     for (UserConsentModel consent : lockUser(realm, user.getId())) {
       for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
         if (!TicketMapper.reads(scope, attribute)) {
@@ -561,19 +583,20 @@ final class Grants {
         String former = TicketMapper.onlyPatient(before);
         if (stored.isEmpty() && former != null) {
           GrantEntity unused = new GrantEntity(user.getId(), former, consent.getClient(), scope);
-          entities.persist(imports.unused(unused, consent.getCreatedDate()).outdate());
+          stop.accept(imports.unused(unused, consent.getCreatedDate()));
           entities.persist(unused);
         }
         stored.stream()
             .filter(row -> !row.isOutdated() && !TicketMapper.standsFor(user, scope, row.patient))
-            .forEach(row -> entities.persist(row.outdate()));
+            .forEach(stop);
       }
     }
     lost.take(
             user.getId(),
             row -> {
               ClientScopeModel scope = realm.getClientScopeById(row.scopeId);
-              return scope != null
+              return decided
+                  && scope != null
                   && TicketMapper.reads(scope, attribute)
                   && !TicketMapper.standsFor(user, scope, row.patient);
             })

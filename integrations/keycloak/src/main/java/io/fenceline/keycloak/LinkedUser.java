@@ -10,7 +10,7 @@ import org.keycloak.models.jpa.UserAdapter;
 import org.keycloak.models.jpa.entities.UserEntity;
 
 /**
- * A stored user whose grants end when they stop standing for their patient, whoever changes the
+ * A stored user whose grants stop when they stop standing for their patient, whoever changes the
  * attribute. The values are compared at the commit, since an update may remove one and put it back.
  *
  * <p>A user who has come back is known by their username and patient. So they take over their lost
@@ -59,9 +59,10 @@ final class LinkedUser extends UserAdapter {
     }
     identify();
     List<String> before = getAttributeStream(name).toList();
+    boolean decided = Origin.isEditOfUser();
     beforeCommit(() -> {
       if (!getAttributeStream(name).toList().containsAll(before)) {
-        grants.relinked(realm, this, name, before);
+        grants.relinked(realm, this, name, before, decided);
       }
     });
   }

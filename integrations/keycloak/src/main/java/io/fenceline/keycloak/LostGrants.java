@@ -136,13 +136,19 @@ record LostGrants(EntityManager entities) {
    * @param patients whose rows count too, since a user whom Keycloak has imported anew has a new id
    */
   List<GrantEntity> withdraw(
-      String userId, Collection<String> patients, Predicate<LostEntity> which) {
-    return taken(userId, patients, which)
+      RealmModel realm, UserModel user, Collection<String> patients, Predicate<LostEntity> which) {
+    return taken(user.getId(), patients, which)
         .map(row ->
-            mayBeAnothers(row)
+            mayBeAnothers(row) || !(patients.contains(row.patient) || standsFor(realm, user, row))
                 ? as(GrantEntity.CONTESTED, row)
                 : row.asRow(UUID.randomUUID().toString()))
         .toList();
+  }
+
+  private static boolean standsFor(RealmModel realm, UserModel user, LostEntity row) {
+    return TicketMapper.attributesIn(realm)
+        .flatMap(user::getAttributeStream)
+        .anyMatch(row.patient::equals);
   }
 
   /** Whether another client or scope has taken a name that the row's own has given up. */

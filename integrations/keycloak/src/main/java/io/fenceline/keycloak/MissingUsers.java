@@ -160,10 +160,22 @@ record MissingUsers(Holds holds) {
         await(holds.fenceline().lookUpBatch(rows.stream().map(HoldEntity::target).toList()))
             .iterator();
     for (HoldEntity row : rows) {
-      if (states.next().epoch() != row.grantEpoch || isSettled(row.userId)) {
+      if (states.next().epoch() != row.grantEpoch
+          || isSettled(row.userId)
+          || isUnlinked(row.userId)) {
         holds.lift(row);
       }
     }
+  }
+
+  /** Keycloak keeps such a user and their consents itself, so no directory can miss them. */
+  private boolean isUnlinked(String userId) {
+    return holds
+        .database()
+        .call(entities -> {
+          UserEntity user = entities.find(UserEntity.class, userId);
+          return user != null && user.getFederationLink() == null;
+        });
   }
 
   /** Whether the user is deleted, and the outbox has revoked their grants or held them anew. */

@@ -23,8 +23,7 @@ public final class Renames implements EventListenerProviderFactory {
         TicketMapper.grants(renamed.getKeycloakSession())
             .bulk
             .renamed(renamed.getUpdatedClient(), renamed.getPreviousClientId());
-      } else if (event instanceof ClientModel.ClientUpdatedEvent made
-          && ConsentProvider.isImporting()) {
+      } else if (event instanceof ClientModel.ClientUpdatedEvent made && Origin.isImport()) {
         new LostGrants(Database.entities(made.getKeycloakSession()))
             .passTo(made.getUpdatedClient());
       }

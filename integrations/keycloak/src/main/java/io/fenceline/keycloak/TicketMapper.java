@@ -110,7 +110,7 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
     }
     String patient = patientOf(user, mapper);
     if (patient == null || !patient.equals(token.getOtherClaims().getOrDefault(PATIENT, patient))) {
-      grants(session).endIfUnlinked(user, client, scope);
+      grants(session).holdIfUnlinked(user, client, scope);
       throw unsafe("the user must stand for one patient, in the attribute " + attribute(mapper));
     }
     Optional<String> ticket = grants(session).ticket(user, patient, client, scope);

@@ -82,6 +82,22 @@ final class Keycloak implements AutoCloseable {
     child = Child.start(home.resolve("keycloak-" + port + ".log"), all);
   }
 
+  /** Stops the node, exports the realm and imports it over itself, and starts the node again. */
+  void reimportRealm() throws Exception {
+    child.close();
+    for (String step : List.of("export --realm=exchange", "import")) {
+      List<String> all = new ArrayList<>(command.subList(0, command.indexOf("start-dev")));
+      all.addAll(List.of((step + " --dir=saved").split(" ")));
+      command.stream().filter(option -> option.matches("--(db|spi).*")).forEach(all::add);
+      try (Child run = Child.start(home.resolve(step.substring(0, 6) + ".log"), all)) {
+        run.finish();
+      }
+    }
+    Files.delete(home.resolve("keycloak-" + port + ".log"));
+    start();
+    awaitStart();
+  }
+
   /** It builds the server and then its schema, each of which is slow on a busy machine. */
   void awaitFirstStart() throws Exception {
     for (String stage : List.of("augmentation completed", "Initializing master realm")) {

@@ -103,13 +103,15 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
         }
       }
       case "seek" -> {
-        // If it fails, it may or may not have taken effect.
         var partition = (TopicPartition) arguments[0];
-        kept.ownerSeeks(partition, Backlog.UNKNOWN);
-        forward(consumer, method, arguments);
-        kept.ownerSeeks(
-            partition,
-            arguments[1] instanceof OffsetAndMetadata to ? to.offset() : (Long) arguments[1]);
+        long offset =
+            arguments[1] instanceof OffsetAndMetadata to ? to.offset() : (Long) arguments[1];
+        if (kept.maySeek(partition, offset)) {
+          // If it fails, it may or may not have taken effect.
+          kept.ownerSeeks(partition, Backlog.UNKNOWN);
+          forward(consumer, method, arguments);
+          kept.ownerSeeks(partition, offset);
+        }
         return null;
       }
       case "seekToBeginning", "seekToEnd" -> {

@@ -76,6 +76,7 @@ public final class KeptJobs<K, V> {
   private final Consumer<K, V> consumer;
   private final Places places;
   private final RemadeTopics remade;
+  private final StaleSeeks staleSeeks = new StaleSeeks();
   final Origins origins;
   private final CopyCipher cipher;
   private final Copier copier;
@@ -310,6 +311,7 @@ public final class KeptJobs<K, V> {
   }
 
   ConsumerRecords<K, V> poll(Duration timeout) {
+    staleSeeks.pollBegins();
     takeovers.beforePoll();
     if (hasTakenOver) {
       hasTakenOver = false;
@@ -331,6 +333,8 @@ public final class KeptJobs<K, V> {
           new Screening(this::admit, noted, removed::interceptAgain)
               .poll(consumer, isInUse && timeout.compareTo(STEP) > 0 ? STEP : timeout);
       originals = polled.isEmpty() ? originals : noted;
+      staleSeeks.gave(
+          polled.partitions().stream().filter(each -> !polled.records(each).isEmpty()).toList());
       return polled;
     } catch (RecordDeserializationException garbled) {
       if (!remade.find().contains(garbled.topicPartition())
@@ -368,6 +372,7 @@ public final class KeptJobs<K, V> {
     removed.forget(partition);
     forget(List.of(partition));
     leftUnfinished.add(partition);
+    staleSeeks.remade(partition);
   }
 
   private void startAtOldest(TopicPartition partition) {
@@ -462,6 +467,11 @@ public final class KeptJobs<K, V> {
     if (inheritedAside(partition) != null && !places.isUnchanged(partition)) {
       backlogOf(partition).disinheritFrom(fetchedFrom);
     }
+  }
+
+  /** A seek that may be to an earlier topic's offset can repeat jobs, but must skip none. */
+  boolean maySeek(TopicPartition partition, long offset) {
+    return !staleSeeks.sought(partition) || offset <= consumer.position(partition, PATIENCE);
   }
 
   void ownerSeeks(TopicPartition partition, long offset) {

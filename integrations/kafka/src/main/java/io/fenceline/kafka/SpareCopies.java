@@ -49,6 +49,7 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
           TopicConfig.CLEANUP_POLICY_CONFIG, "delete",
           TopicConfig.RETENTION_MS_CONFIG, "-1",
           TopicConfig.RETENTION_BYTES_CONFIG, "-1",
+          TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false",
           TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "CreateTime",
           TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,
               Long.toString(TopicRules.WINDOW.toMillis()),
@@ -164,12 +165,19 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
 
   /**
    * A record that is a copy of nothing. Its offset is before every job's, so any release passes it
-   * over and deletes it. Its time is ahead, since the topic refuses one that is a second old.
+   * over and deletes it. It has no time, so that no clock and no limit of the brokers can refuse
+   * it.
    */
   ProducerRecord<byte[], byte[]> marker() {
-    long time = System.currentTimeMillis() + Duration.ofMinutes(10).toMillis();
-    var marker = new ProducerRecord<byte[], byte[]>(partition.topic(), 0, time, null, null);
-    var origin = ByteBuffer.allocate(2 * Long.BYTES).putLong(time).putLong(-Long.SIZE);
+    var marker =
+        new ProducerRecord<byte[], byte[]>(partition.topic(), 0, null, null) {
+          // The constructor takes no negative time, and the producer would fill a missing one in.
+          @Override
+          public Long timestamp() {
+            return ConsumerRecord.NO_TIMESTAMP;
+          }
+        };
+    var origin = ByteBuffer.allocate(2 * Long.BYTES).putLong(0).putLong(-Long.SIZE);
     marker.headers().add(TIME, origin.array());
     return marker;
   }

@@ -750,6 +750,67 @@ class GuardedQueueIT {
     assertThat(events).as("the next owner's jobs").containsAll(values);
   }
 
+  /** An error handler goes back to a job that it was given before the topic was made again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSeekToAnEarlierTopicsOffsetSkipsNoJob(boolean putsAPollBack) throws Exception {
+    Ticket ticket = cluster.grant("free", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            kafka.address(),
+            "group.id",
+            topic,
+            "enable.auto.commit",
+            false,
+            "auto.offset.reset",
+            "earliest",
+            "metadata.max.age.ms",
+            500,
+            "allow.auto.create.topics",
+            false,
+            EncryptedRecords.KEY_RING_CONFIG,
+            cluster.keyRing());
+    var text = new StringDeserializer();
+    var opening =
+        new KeptJobs.Deserializers<String, String>(
+            new Decrypting<>(guard, settings, text, true, Set.of()).complete(settings),
+            new Decrypting<>(guard, settings, text, false, Set.of()).complete(settings));
+    var bare = Surroundings.REAL.consumer(settings, opening);
+    var partition = new TopicPartition(topic, 0);
+    Duration step = Duration.ofMillis(100);
+    try (var owner = new KeptJobs<>(guard, bare, settings, opening, any -> false).consumer()) {
+      owner.assign(List.of(partition));
+      await()
+          .pollInSameThread()
+          .until(() -> owner.poll(step) != null && owner.position(partition) == 3);
+      owner.pause(List.of(partition));
+      var unused = remakeWith(ticket, IntStream.range(0, 8).mapToObj(i -> "new" + i).toList());
+      await()
+          .pollInSameThread()
+          .until(() -> owner.poll(step).isEmpty() && owner.position(partition) == 0);
+      owner.resume(List.of(partition));
+      if (putsAPollBack) {
+        await().pollInSameThread().until(() -> !owner.poll(step).isEmpty());
+        owner.seek(partition, 0);
+      }
+      owner.seek(partition, 2);
+      await()
+          .pollInSameThread()
+          .until(() -> {
+            owner.poll(step).forEach(job -> events.add(job.value()));
+            return events.contains("new7");
+          });
+      assertThat(events).contains("new0", "new1");
+
+      assertThat(owner.poll(step)).isEmpty();
+      owner.seek(partition, 1);
+      owner.seek(partition, 5);
+      assertThat(owner.position(partition)).as("a seek in the new topic").isEqualTo(5);
+    }
+  }
+
   private void commitAgain(Set<TopicPartition> partitions) {
     Map<String, Object> settings =
         Map.of(

@@ -162,6 +162,29 @@ class SpareCopiesIT {
     assertThat(ran).containsSubsequence(held);
   }
 
+  /** The topic's own limit stands for a default of the brokers, or for a consumer's slow clock. */
+  @Test
+  void copiesRunThoughTheirTopicTakesNoTimeThatIsAhead() throws Exception {
+    List<String> held = send("ann", 0, 5);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> copies("ann") >= 5);
+    }
+    var strict =
+        new AlterConfigOp(
+            new ConfigEntry("message.timestamp.after.max.ms", "1000"), AlterConfigOp.OpType.SET);
+    for (String name : topicsOfCopies()) {
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+      admin.incrementalAlterConfigs(Map.of(resource, List.of(strict))).all().get();
+    }
+    expireBefore(-1);
+    lift(hold);
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(held));
+    }
+    assertThat(ran).containsSubsequence(held);
+  }
+
   @Test
   void aJobThatIsKeptBeforeAnEarlierOwnersCopyIsCopiedToo() throws Exception {
     List<String> first = send("ann", 0, 3);

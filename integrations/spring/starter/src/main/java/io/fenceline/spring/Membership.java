@@ -38,7 +38,10 @@ final class Membership {
   private final GroupContact contact;
   private final Tenures tenures;
 
-  /** The first offset that was fetched of each partition. It passes no job. */
+  /**
+   * The lowest offset that was fetched of each partition. It passes no job, even of a topic that
+   * was made again.
+   */
   private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
 
   private final Set<TopicPartition> givenUp = new HashSet<>();
@@ -139,8 +142,10 @@ final class Membership {
 
   void polled(ConsumerRecords<?, ?> records) {
     for (TopicPartition partition : records.partitions()) {
-      starts.computeIfAbsent(
-          partition, first -> new OffsetAndMetadata(records.records(first).get(0).offset()));
+      starts.merge(
+          partition,
+          new OffsetAndMetadata(records.records(partition).get(0).offset()),
+          (old, now) -> now.offset() < old.offset() ? now : old);
     }
   }
 

@@ -12,6 +12,7 @@ import io.fenceline.cli.common.Exit;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Problem;
 import io.fenceline.fhir.ConsentBatch;
 import io.fenceline.fhir.HoldsRequired;
@@ -72,7 +73,7 @@ public final class ConsentCommand extends ClientCommand {
           "Take the files as newer than the grants, versions and pages that they cannot be ordered against.")
   boolean overrule;
 
-  // It gives each withdrawal its revoke a day sooner. It is off because a replacement in a later
+  // It gives each withdrawal its revoke at once. It is off because a replacement in a later
   // file would then cost the grant its tickets. Use it on whole exports. See
   // journal/doubts-become-holds.md.
   @Option(
@@ -157,6 +158,22 @@ public final class ConsentCommand extends ClientCommand {
         .collect(toSet());
   }
 
+  /** Nothing but proof or a person ends such a hold, so none may be forgotten. */
+  private void nameHeldWithdrawals() throws IOException {
+    long count = 0;
+    for (Long after = 0L; after != null; ) {
+      Hold.Page page = FencelineClient.await(client().holds(after, Hold.WITHDRAWN));
+      count += page.holds().size();
+      after = page.next();
+    }
+    if (count > 0) {
+      note(
+          ("withdrawn grants that are held and NOT YET PURGED: %,d; load a whole export with --whole and --exported,"
+                  + " or see 'fenceline hold list' and use 'fenceline hold revoke'")
+              .formatted(count));
+    }
+  }
+
   private Exit load() throws IOException {
     HoldsRequired.check(client());
     ConsentReport report = new ConsentReport(client(), dryRun, this::note);
@@ -181,6 +198,7 @@ public final class ConsentCommand extends ClientCommand {
     }
     if (!dryRun) {
       new KeptDoubts(client()).hold(report);
+      nameHeldWithdrawals();
     }
     ConsentReport.Result result = report.finish();
     print(result, result::describe);

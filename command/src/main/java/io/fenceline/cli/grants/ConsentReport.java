@@ -52,7 +52,7 @@ final class ConsentReport implements Outcome {
    *
    * @param grants those that were made, or whose ends moved
    * @param ended how many live grants the revokes ended
-   * @param withdrawn how many more are held, and end in a day unless a replacement is loaded
+   * @param withdrawn how many more are held, until a replacement or a whole export is loaded
    * @param held how many are held until someone acts
    * @param losses only for a dry run
    */
@@ -81,7 +81,7 @@ final class ConsentReport implements Outcome {
       String are = dryRun ? "would be" : "are";
       if (withdrawn > 0) {
         text.append(
-            " Withdrawn grants that %s held, and revoked in a day unless a replacement is loaded: %,d. To revoke them now, use --whole."
+            " Withdrawn grants that %s held, since another file may replace them: %,d. To revoke them, load a whole export with --whole."
                 .formatted(are, withdrawn));
       }
       if (held > 0) {

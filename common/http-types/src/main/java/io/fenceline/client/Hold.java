@@ -36,7 +36,7 @@ public record Hold(
 
   /**
    * The same for a grant that is withdrawn, unless a replacement turns up. Lookups give no ticket
-   * for it. The hold becomes a revoke after a day, or when anyone asks for the grant.
+   * for it. The hold becomes a revoke when anyone asks for the grant anew.
    */
   public static final String WITHDRAWN = HoldStep.OF_A_WITHDRAWAL;
 

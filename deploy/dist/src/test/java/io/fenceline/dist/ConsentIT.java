@@ -83,8 +83,8 @@ class ConsentIT extends OnLocalCluster {
 
     run(0, "", superseded);
     assertThat(live("ann")).containsExactly("diary");
-    assertThat(run(0, "", withdrawn).out())
-        .contains("revoked in a day unless a replacement is loaded: 1.");
+    assertThat(run(0, "", withdrawn).out()).contains("since another file may replace them: 1.");
+    assertThat(run(0, "", superseded).err()).contains("held and NOT YET PURGED");
     assertThat(run(4, "", active).err()).contains("line 1: it is not granted");
     assertThat(live("ann")).isEmpty();
     assertThat(run(4, "", datedNow(active)).err())

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,7 +23,36 @@ final class AppNames {
 
   private AppNames() {}
 
+  /**
+   * Leaves out each pair that no newest version gives, if one of its names has come to be used in
+   * another way. That may have corrected a mistake or renamed the app, so such a pair only holds.
+   */
   static List<Permit> of(PatientRecord record) {
+    List<Permit> pairs = ever(record);
+    return pairs.stream().filter(pair -> !isCorrected(pair, pairs, record)).toList();
+  }
+
+  private static boolean isCorrected(Permit pair, List<Permit> pairs, PatientRecord record) {
+    return (record.said().contains(dropped(pair))
+            || pairs.stream()
+                .anyMatch(other ->
+                    !other.equals(pair)
+                        && (uses(other.target().app(), pair) || uses(other.alias(), pair))))
+        && record
+            .versions()
+            .noneMatch(one -> !one.id().equals(ID) && names(one, pair, record.said()));
+  }
+
+  private static boolean uses(String name, Permit pair) {
+    return pair.target().app().equals(name) || pair.alias().equals(name);
+  }
+
+  private static boolean names(Consent version, Permit pair, Set<Integer> said) {
+    return pairsIn(version.permits().stream()).contains(pair)
+        || said.contains(closed(version, pair));
+  }
+
+  static List<Permit> ever(PatientRecord record) {
     List<Permit> pairs = pairsIn(permits(record));
     if (pairs.isEmpty()) {
       return pairs;
@@ -49,6 +79,12 @@ final class AppNames {
     }
     List<Permit> pairs =
         pairsIn(Stream.concat(permits(record), all.stream().flatMap(AppNames::permits)));
+    for (Consent newest : record.consents().values()) {
+      pairs.stream()
+          .filter(pair -> said.contains(gave(newest, pair)) && !names(newest, pair, said))
+          .filter(pair -> newest.permits().stream().anyMatch(one -> uses(one.target().app(), pair)))
+          .forEach(pair -> said.add(dropped(pair)));
+    }
     Map<String, Consent> firm = new TreeMap<>(record.consents());
     if (!pairs.isEmpty()) {
       Version none = new Version(0, null, Span.ALWAYS);
@@ -64,10 +100,7 @@ final class AppNames {
         && record
             .versions()
             .filter(one -> record.said().contains(gave(one, pair)))
-            .allMatch(one ->
-                mistaken.contains(one)
-                    && !pairsIn(one.permits().stream()).contains(pair)
-                    && !record.said().contains(closed(one, pair)));
+            .allMatch(one -> mistaken.contains(one) && !names(one, pair, record.said()));
   }
 
   private static Stream<Permit> permits(PatientRecord record) {
@@ -98,6 +131,11 @@ final class AppNames {
   /** For one version that names the pair and has no permit to show for it. */
   private static int closed(Consent version, Permit pair) {
     return RecordStore.digest(List.of("named", version.id(), version.version(), pair));
+  }
+
+  /** For a pair of which a later version of the same Consent gives only one name. */
+  private static int dropped(Permit pair) {
+    return RecordStore.digest(List.of("dropped", pair));
   }
 
   private static int inError(Consent anyVersion) {

@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,7 @@ public final class ConsentBatch {
   private final Map<RefusedDenial, String> refusedDenials = new LinkedHashMap<>();
   private final List<Consent> closedDenials = new ArrayList<>();
   private boolean onlyPages = true;
+  private boolean showsDeletions;
   private @Nullable Instant exported;
 
   /** Dates without a time are taken to be in the clock's zone. */
@@ -113,13 +116,35 @@ public final class ConsentBatch {
             id -> options.contains(Option.OVERRULE),
             source(options),
             options.contains(Option.RELEASE),
-            began());
+            export(options));
     if (facts.source() == SourceFacts.Source.LACKS_PAGES) {
       outcome.unmet(new Outcome.Unmet("the Bundles", Outcome.Kind.DOUBTFUL, null, LACKS_A_PAGE));
     }
     Reconciler reconciler = new Reconciler(client, mode, facts, outcome);
     refusedDenials.forEach(reconciler::doubt);
+    if (facts.source() == SourceFacts.Source.WHOLE
+        && began() != null
+        && !pages.areForSomePatients()) {
+      reconciler.settleEveryHold();
+    }
     reconciler.run(versions, threads);
+  }
+
+  private Export export(Set<Option> options) {
+    Instant now = Instant.now();
+    Instant newest =
+        versions.stream()
+            .map(one -> one.consent().version().written())
+            .filter(now::isAfter)
+            .max(Instant::compareTo)
+            .orElse(Instant.EPOCH);
+    Set<String> named =
+        versions.stream().map(one -> one.consent().patient()).collect(Collectors.toSet());
+    boolean overrules = options.contains(Option.OVERRULE);
+    Predicate<String> covers =
+        overrules || !pages.areForSomePatients() ? patient -> true : named::contains;
+    return new Export(
+        began(), exported != null, newest, pages.areSeveral(), showsDeletions, covers);
   }
 
   private SourceFacts.Source source(Set<Option> options) {
@@ -129,7 +154,9 @@ public final class ConsentBatch {
     if (pages.areIncomplete()) {
       return SourceFacts.Source.LACKS_PAGES;
     }
-    return (onlyPages && pages.areUnfiltered()) || options.contains(Option.WHOLE)
+    // Without a time, nothing shows whether a withdrawal was written between two pages.
+    return (onlyPages && pages.areUnfiltered() && (began() != null || !pages.areSeveralOfASearch()))
+            || options.contains(Option.WHOLE)
         ? SourceFacts.Source.WHOLE
         : SourceFacts.Source.PERHAPS_A_PART;
   }
@@ -166,6 +193,7 @@ public final class ConsentBatch {
           .get("url")
           .require(!envelope.id().isEmpty(), "must be Consent/ and an id, to be deleted");
       versions.add(new Given(place, reader.deletion(envelope)));
+      showsDeletions = true;
     } else if (type.equals("Bundle")) {
       read(place, resource.json());
     } else if (type.equals("Consent")

@@ -21,10 +21,25 @@ final class Decisions {
   /** As they are stored, since a draft takes a Consent's permits away and leaves its exceptions. */
   private final List<Consent> optOuts;
 
+  private final PatientRecord record;
+  private final Instant now;
+
   Decisions(PatientRecord record, Instant now) {
-    inEffect = record.inEffect(now);
-    twiceNamed = AppNames.of(record);
+    this(record, now, AppNames.of(record));
+  }
+
+  private Decisions(PatientRecord record, Instant now, List<Permit> twiceNamed) {
+    this.record = record;
+    this.now = now;
+    this.twiceNamed = twiceNamed;
+    inEffect = record.inEffect(now, twiceNamed);
     optOuts = record.versions().filter(Consent::hasExceptions).toList();
+  }
+
+  /** The same Consents in the same order, if names that they no longer pair still meant one app. */
+  Optional<Decisions> withCorrectedNames() {
+    List<Permit> all = AppNames.ever(record);
+    return all.equals(twiceNamed) ? Optional.empty() : Optional.of(new Decisions(record, now, all));
   }
 
   Stream<Denial> denialsNotOlderThan(Span decided) {

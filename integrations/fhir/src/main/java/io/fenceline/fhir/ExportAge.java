@@ -115,7 +115,7 @@ final class ExportAge {
     if (facts.source() == SourceFacts.Source.WHOLE) {
       plan.inEffect.stream()
           .map(Consent::id)
-          .filter(plan.change.after()::isFromAPart)
+          .filter(id -> plan.change.after().isFromAPart(id) && !overlaps(id))
           .filter(id ->
               (beganAfterWritingOf(id) && !plan.change.hasReadAny(id, version -> true))
                   || entries(id).allMatch(one -> hasNewest(one, one.withdrawn())))
@@ -130,20 +130,20 @@ final class ExportAge {
   }
 
   private boolean isNoOlderThan(String id, Target grant) {
+    if (overlaps(id)) {
+      return false;
+    }
     if (entries(id).allMatch(one -> hasNewest(one, grant))) {
       return true;
     }
     if (plan.change.hasReadAny(id, version -> gives(version, names(grant)))) {
       return false;
     }
-    Instant exported = facts.exported();
     Instant written = writtenAt(id);
     return beganAfterWritingOf(id)
-        || (exported != null
-            && waitingSince(grant)
-                .filter(since -> since.isAfter(Instant.EPOCH) && exported.isAfter(since))
-                .filter(since -> !plan.change.advances(id))
-                .isPresent())
+        || (written == null
+            && !plan.change.advances(id)
+            && heldSince(id, grant).filter(facts.export()::beganAfterLoad).isPresent())
         || (written != null
             && atHandAbout(grant)
                 .flatMap(one -> Stream.ofNullable(one.version().updated()))
@@ -151,11 +151,26 @@ final class ExportAge {
   }
 
   private boolean beganAfterWritingOf(String id) {
-    Instant exported = facts.exported();
     Instant written = writtenAt(id);
-    return exported != null
-        && written != null
-        && exported.isAfter(written.plus(Version.STAMP_SLACK));
+    return written != null && facts.export().beganAfterStamp(written);
+  }
+
+  private boolean overlaps(String id) {
+    return entries(id).map(Consent::version).anyMatch(facts.export()::mayOverlap);
+  }
+
+  /**
+   * When the last load that took the grant away ran. An undated deletion's hold bears that time.
+   */
+  private Optional<Instant> heldSince(String id, Target grant) {
+    boolean undated = entries(id).allMatch(one -> one.version().changedAt().equals(Instant.EPOCH));
+    return waitingSince(grant)
+        .or(() ->
+            pauses(Pause.Kind.WITHDRAWN, grant)
+                .filter(one -> undated && one.id().equals(id))
+                .map(Pause::dated)
+                .findAny())
+        .filter(Instant.EPOCH::isBefore);
   }
 
   /** Null unless its newest version says when it was written. */

@@ -38,7 +38,9 @@ record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds, 
   }
 
   boolean isFromAPart(SourceFacts ofRun) {
-    return origin == Origin.READ ? ofRun.isOfAPart() : origin == Origin.RECALLED_FROM_A_PART;
+    return origin == Origin.READ
+        ? ofRun.mayLackRestOf(consent.version())
+        : origin == Origin.RECALLED_FROM_A_PART;
   }
 
   boolean isInError() {

@@ -4,6 +4,7 @@ import static io.fenceline.client.FencelineClient.await;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Problem;
 import io.fenceline.fhir.Pause.Kind;
 import io.fenceline.fhir.Pause.Stage;
@@ -83,7 +84,7 @@ final class HoldKeeper {
     Doubts doubts = record.doubts().withDenials(List.copyOf(denials.keySet()), plan.change);
     Map<String, String> refusedAt = new HashMap<>();
     denials.forEach((denial, place) -> refusedAt.put(denial.id(), place));
-    Pauses pauses = new Pauses(plan, doubts, facts.source(), refusedAt);
+    Pauses pauses = new Pauses(plan, doubts, plan.facts.source(), refusedAt);
     unheld.remove(plan.change.patient());
     if (doubts.equals(Doubts.NONE)
         && pauses.all.isEmpty()
@@ -160,6 +161,20 @@ final class HoldKeeper {
 
   boolean leavesUnheld(String patient) {
     return unheld.containsKey(patient);
+  }
+
+  Set<String> patientsAwaitingAnExport() {
+    Set<String> patients = new HashSet<>();
+    for (Kind kind : takesHolds() ? List.of(Kind.WITHDRAWN, Kind.LACKS_PAGE) : List.<Kind>of()) {
+      for (Long after = 0L; after != null; ) {
+        Hold.Page page = await(client.holds(after, kind.caseReference()));
+        page.holds().stream()
+            .filter(hold -> hold.reason().startsWith(kind.why))
+            .forEach(hold -> patients.add(hold.target().patient()));
+        after = page.next();
+      }
+    }
+    return patients;
   }
 
   boolean foundHoldsOff() {
@@ -267,8 +282,8 @@ final class HoldKeeper {
   }
 
   /**
-   * A withdrawal's hold becomes a revoke by itself, and a failed write's may come after its lift.
-   * So neither may meet a newer grant.
+   * A request to grant turns a withdrawal's hold into a revoke, and a failed write's may come after
+   * its lift. So neither may meet a newer grant.
    */
   private CompletableFuture<Long> begin(Pause one) {
     return one.kind() == Kind.WITHDRAWN || one.kind() == Kind.UNCOMMITTED

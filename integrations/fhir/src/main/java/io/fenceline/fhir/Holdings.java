@@ -88,6 +88,15 @@ final class Holdings {
     return liveGrants().contains(grant) && state(grant).epoch() == epoch;
   }
 
+  /** When its hold was placed, or else the latest time that there is. */
+  Instant placed(Pause pause) {
+    return await(client.holdsOf(patient)).stream()
+        .filter(hold -> Pause.keyOf(hold).filter(pause.key()::equals).isPresent())
+        .map(hold -> hold.placed())
+        .findAny()
+        .orElse(Instant.MAX);
+  }
+
   boolean showsAHold() {
     return states.values().stream().anyMatch(state -> state.hold() != null);
   }

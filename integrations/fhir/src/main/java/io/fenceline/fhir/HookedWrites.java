@@ -15,7 +15,7 @@ final class HookedWrites {
     final PlainWrites.Open open;
 
     /** Null until the provider has called its last hook. */
-    @Nullable WriteSet committing;
+    @Nullable Write committing;
 
     Begun(String id, PlainWrites.Open open) {
       this.id = id;
@@ -54,7 +54,7 @@ final class HookedWrites {
       plain.committed(one, read, read.late(grant -> null));
       return;
     }
-    begun.committing = read;
+    begun.committing = write;
     begun.open.committing(one, read);
     if (!isFollowed) {
       writes.remove(begun);
@@ -79,7 +79,7 @@ final class HookedWrites {
           one.open.failed(Providers.Found.UNKNOWN);
           one.open.settle();
         } else {
-          one.open.answered(one.committing);
+          one.open.answered(reader.read(List.of(one.committing), false));
         }
       } catch (RuntimeException failure) {
         first = first == null ? failure : first;

@@ -80,8 +80,8 @@ record IdRecord(
             : new IdRecord(patients, latest(emptied, version), suspended, namelessFromAPart);
     boolean isNewest =
         Stream.of(emptied, suspended).noneMatch(known -> known != null && known.follows(version));
-    return isNewest && !(facts.isOfAPart() && next.equals(this))
-        ? new IdRecord(patients, next.emptied, next.suspended, facts.isOfAPart())
+    return isNewest && !(facts.mayLackRestOf(version) && next.equals(this))
+        ? new IdRecord(patients, next.emptied, next.suspended, facts.mayLackRestOf(version))
         : next;
   }
 

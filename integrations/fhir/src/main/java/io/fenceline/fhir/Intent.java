@@ -30,12 +30,23 @@ record Intent(
     return consents.get(0).id;
   }
 
-  /** Whether the versions that it replaces are the other's, which was therefore stored. */
-  boolean followsOn(Intent other) {
-    return other.consents.stream()
-        .allMatch(theirs ->
-            consents.stream()
-                .anyMatch(own -> own.id.equals(theirs.id) && own.before.equals(theirs.after)));
+  /** Whether another write replaces this one's versions, which were therefore stored. */
+  boolean isFollowedBy(List<Expected> next) {
+    return consents.stream()
+        .allMatch(own ->
+            next.stream()
+                .anyMatch(theirs -> theirs.id.equals(own.id) && theirs.before.equals(own.after)));
+  }
+
+  Intent writtenAt(Instant time) {
+    return with(consents, writes.versions().stream().map(one -> writtenAt(one, time)).toList());
+  }
+
+  private static Given writtenAt(Given given, Instant time) {
+    Version old = given.consent().version();
+    Version stamped = old.isOnlyStored() ? old : new Version(old.number(), time, old.dated());
+    return new Given(
+        given.place(), given.consent().as(stamped), given.pastTheirEnds(), given.origin());
   }
 
   /** Whether it writes again all that an earlier one may have. */

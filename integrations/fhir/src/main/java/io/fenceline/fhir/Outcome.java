@@ -45,7 +45,7 @@ public interface Outcome {
    * A grant that is held in place of a guess.
    *
    * @param why quotes no identifier
-   * @param withdrawn whether it becomes a revoke by itself. Any other waits for someone to act.
+   * @param withdrawn whether it waits for a replacement or a whole export, and not for a person
    */
   record Held(String place, Target grant, String why, boolean withdrawn) {}
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +44,23 @@ final class Pages {
           "|(_count|_format|_pretty|_sort|_total|_type|_(rev)?include[^=]*|patient)=.*"
               + "|_?page=[01]|_(getpages)?offset=0");
 
+  private static final Pattern BY_PATIENT =
+      Pattern.compile("[?&](patient|subject)\\b|(^|/)Patient/[^/_$]");
+
   private final Set<Page> pages = new HashSet<>();
   private final Set<String> linkedTo = new HashSet<>();
   private final Set<String> linkedBackTo = new HashSet<>();
-  private long entries;
+
+  /**
+   * Of the pages that are parts. A write that shifts the pages repeats one entry and hides another.
+   */
+  private final Set<Object> entries = new HashSet<>();
+
+  /** When each entry of a search's parts was created, if it shows that. */
+  private final Map<Object, Instant> created = new HashMap<>();
+
+  private long firstTotal;
+  private boolean hasPartOfASearch;
   private long largestTotal;
 
   private boolean allHaveTimes = true;
@@ -77,9 +91,10 @@ final class Pages {
     String next = links.get("next");
     String previous = links.getOrDefault("previous", links.get("prev"));
     boolean linksBack = previous != null;
-    long size = matchesIn(bundle);
+    boolean isSearch = !bundle.path("type").asText().equals("history");
+    Set<Object> matches = matchesIn(bundle, isSearch);
     long total = bundle.path("total").asLong(Long.MAX_VALUE);
-    boolean isWhole = next == null && size >= total;
+    boolean isWhole = next == null && matches.size() >= total;
     Page page =
         new Page(links.get("self"), next, linksBack, isWhole, bundle.path("entry").hashCode());
     if (!pages.add(page)) {
@@ -92,7 +107,14 @@ final class Pages {
       linkedBackTo.add(previous);
     }
     if (!page.isWhole) {
-      entries += size;
+      entries.addAll(matches);
+    }
+    if (isSearch && (next != null || linksBack)) {
+      hasPartOfASearch = true;
+      firstTotal = Math.max(firstTotal, linksBack ? 0 : bundle.path("total").asLong());
+      for (JsonNode entry : bundle.path("entry")) {
+        creation(entry.path("resource")).forEach(time -> created.put(identity(entry, true), time));
+      }
     }
     if (bundle.has("total")) {
       largestTotal = Math.max(largestTotal, page.isWhole ? 0 : total);
@@ -115,6 +137,21 @@ final class Pages {
     } catch (DateTimeException unreadable) {
       return Stream.empty();
     }
+  }
+
+  private static Stream<Instant> creation(JsonNode consent) {
+    boolean isFirst = consent.at("/meta/versionId").asText().equals("1");
+    return time(consent.at(isFirst ? "/meta/lastUpdated" : "/dateTime"));
+  }
+
+  /**
+   * A deletion shifts an entry off the pages, and one that was created meanwhile hides that in the
+   * total.
+   */
+  private long countFromTheStart() {
+    return entries.stream()
+        .filter(id -> !created.getOrDefault(id, Instant.MIN).isAfter(began))
+        .count();
   }
 
   boolean areIncomplete() {
@@ -141,7 +178,8 @@ final class Pages {
     }
     long endedAfterAPage =
         pages.stream().filter(page -> page.next == null && page.linksBack).count();
-    return entries < largestTotal
+    return entries.size() < largestTotal
+        || countFromTheStart() < firstTotal
         || lacksAPageBetweenTwo(present)
         || begun > ended
         || endedAfterAPage > begun
@@ -153,6 +191,20 @@ final class Pages {
     return pages.stream()
         .filter(page -> !page.linksBack && !linkedTo.contains(page.self))
         .allMatch(page -> page.self != null && asksForAll(page.self));
+  }
+
+  boolean areSeveral() {
+    return !linkedTo.isEmpty();
+  }
+
+  boolean areSeveralOfASearch() {
+    return hasPartOfASearch;
+  }
+
+  /** Whether any link shows a search for certain patients. */
+  boolean areForSomePatients() {
+    return pages.stream()
+        .anyMatch(page -> page.self != null && BY_PATIENT.matcher(page.self).find());
   }
 
   private static boolean asksForAll(String link) {
@@ -173,10 +225,17 @@ final class Pages {
   }
 
   /** A search's {@code total} counts neither included resources nor its outcome. */
-  private static long matchesIn(JsonNode bundle) {
+  private static Set<Object> matchesIn(JsonNode bundle, boolean isSearch) {
     return StreamSupport.stream(bundle.path("entry").spliterator(), false)
         .filter(entry -> !entry.at("/search/mode").asText().matches("include|outcome"))
-        .count();
+        .map(entry -> identity(entry, isSearch))
+        .collect(Collectors.toSet());
+  }
+
+  /** A search has each Consent once, and a history each version. */
+  private static Object identity(JsonNode entry, boolean isSearch) {
+    JsonNode id = entry.at("/resource/id");
+    return isSearch && id.isTextual() ? id.asText() : entry;
   }
 
   private static String server(String link) {

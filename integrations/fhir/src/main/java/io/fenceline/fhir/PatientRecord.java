@@ -301,13 +301,16 @@ record PatientRecord(
 
   /** What counts now. A Consent with a provisional version appears twice. */
   List<Consent> inEffect(Instant now) {
+    return inEffect(now, AppNames.of(this));
+  }
+
+  List<Consent> inEffect(Instant now, List<Consent.Permit> twiceNamed) {
     List<Consent> all = new ArrayList<>();
     for (Consent consent : consents.values()) {
       Consent limit = provisional.get(consent.id());
       all.add(limit == null ? consent : consent.limitedBy(limit, now));
     }
     provisional.values().forEach(limit -> all.add(limit.withoutPermits()));
-    List<Consent.Permit> twiceNamed = AppNames.of(this);
     return all.stream().map(consent -> consent.denyingAliases(twiceNamed)).toList();
   }
 

@@ -38,6 +38,10 @@ record Pause(
       this.why = why;
     }
 
+    String caseReference() {
+      return this == WITHDRAWN ? Hold.WITHDRAWN : Hold.IN_DOUBT;
+    }
+
     /** The others end by themselves, or with the next whole export. */
     boolean awaitsAPerson() {
       return this != UNCOMMITTED && this != WITHDRAWN && this != LACKS_PAGE;
@@ -65,7 +69,7 @@ record Pause(
   }
 
   String caseReference() {
-    return kind == Kind.WITHDRAWN ? Hold.WITHDRAWN : Hold.IN_DOUBT;
+    return kind.caseReference();
   }
 
   String reason() {

@@ -54,6 +54,8 @@ final class Pauses {
     doubts.denials().forEach((id, one) -> ofRefusal(one, Optional.ofNullable(refusedAt.get(id))));
     plan.givers.forEach(this::ofRestampedPermit);
     plan.givers.forEach(this::ofSuccessor);
+    plan.givers.forEach(this::ofMissedPermits);
+    ofFormerNames();
     doubts.pauses().stream()
         .filter(this::awaitsItsPermit)
         .forEach(known -> all.putIfAbsent(known, Optional.empty()));
@@ -138,11 +140,58 @@ final class Pauses {
         });
   }
 
-  private static boolean replaces(Consent permit, Pause withdrawal) {
-    // An earlier release left the hold of a deletion undated.
-    return !permit.id().equals(withdrawal.id())
-        && (withdrawal.dated().equals(Instant.EPOCH)
-            || !permit.decided().first().isAfter(withdrawal.dated()));
+  private void ofMissedPermits(Target grant, List<Wanted> givers) {
+    if (givers.stream().allMatch(one -> plan.absences.isMissed(one.consent(), grant))) {
+      for (Wanted giver : givers) {
+        Pause pause =
+            pause(Kind.DISPUTED, grant, giver.consent().id(), giver.consent().version().written());
+        all.put(pause, plan.change.given().stream().findFirst().map(Given::place));
+        if (pause.stands() && !plan.facts.releases()) {
+          plan.change.given().stream()
+              .limit(1)
+              .forEach(
+                  one -> plan.findings.report(one, Outcome.Kind.REFUSED, null, Absences.MISSED));
+        }
+      }
+    }
+  }
+
+  /**
+   * Holds what a withdrawal or a denial covers only if a corrected pair of names was right after
+   * all.
+   */
+  private void ofFormerNames() {
+    Decisions wider = plan.decisions.withCorrectedNames().orElse(null);
+    if (wider == null) {
+      return;
+    }
+    for (Target grant : held.liveGrants()) {
+      List<Wanted> givers = plan.givers.getOrDefault(grant, List.of());
+      for (int i = 0; i < wider.inEffect.size(); i++) {
+        Consent consent = plan.inEffect.get(i);
+        boolean denies =
+            wider.inEffect.get(i).denies(grant)
+                && !consent.denies(grant)
+                && givers.stream().allMatch(one -> wider.isDenied(one.consent(), grant));
+        boolean withdraws =
+            wider.withdrawsByAnyName(consent, grant)
+                && !plan.decisions.withdrawsByAnyName(consent, grant)
+                && wider.underEachName(grant).noneMatch(plan.wanted::containsKey);
+        if ((denies || withdraws)
+            && !plan.ends(grant)
+            && (plan.change.advances(consent.id())
+                || onRecord(Kind.DISPUTED, grant).anyMatch(one -> one.id().equals(consent.id())))) {
+          ask(Kind.DISPUTED, grant, consent, consent.version().dated().first());
+        }
+      }
+    }
+  }
+
+  private boolean replaces(Consent permit, Pause withdrawal) {
+    // An earlier release left the hold of a deletion undated, and placed it as it loaded that.
+    Instant withdrawn =
+        withdrawal.dated().equals(Instant.EPOCH) ? held.placed(withdrawal) : withdrawal.dated();
+    return !permit.id().equals(withdrawal.id()) && !permit.decided().first().isAfter(withdrawn);
   }
 
   /**

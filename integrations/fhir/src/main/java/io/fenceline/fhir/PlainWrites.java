@@ -71,15 +71,16 @@ final class PlainWrites {
     }
 
     /**
-     * Applies it once its request has succeeded. A provider may store a write at any time between
-     * its hooks. So if another has been stored over it, it counts from the first hook.
+     * Applies it once its request has succeeded. A provider may store a write at any time from its
+     * first hook until then. So it counts from now if the provider still shows it, and otherwise
+     * from the first hook.
+     *
+     * @param read as of now
      */
     void answered(WriteSet read) {
-      boolean overwritten = find(intent) != Found.STORED;
-      if (overwritten) {
-        intent = intent.with(intent.consents(), begun.versions());
-      }
-      stored(overwritten ? begun : read);
+      WriteSet counts = find(intent) == Found.STORED ? read : begun;
+      intent = intent.with(intent.consents(), counts.versions());
+      stored(counts);
     }
 
     /** Applies it. If that throws, it is done later. */
@@ -147,7 +148,7 @@ final class PlainWrites {
     }
     // Inside a transaction, the provider would show what that has yet to commit.
     boolean mayRead = !ConsentInterceptor.inTransaction();
-    read.check(id -> sendIfStored(id, mayRead));
+    read.check(id -> sendIfStored(id, expected(writes), mayRead));
     Open open = open(writes, read, read.lateWithEnds(), isFollowed);
     try {
       // If there is no room, only this process can finish the write.
@@ -181,11 +182,13 @@ final class PlainWrites {
     return writes.stream().map(Write::expected).toList();
   }
 
-  private boolean sendIfStored(String id, boolean mayRead) {
+  /** Takes what the write that asks expects, which may show that the other was stored. */
+  private boolean sendIfStored(String id, List<Intent.Expected> next, boolean mayRead) {
     Open open = own.get(id);
     Intent intent = open == null ? intents.all().get(id) : open.intent;
     if (intent == null
         || !((open != null && open.end == Found.STORED)
+            || intent.isFollowedBy(next)
             || (mayRead && find(intent) == Found.STORED))) {
       return false;
     }
@@ -230,21 +233,32 @@ final class PlainWrites {
   private void settle(String id, Intent intent, int age) {
     Open open = own.get(id);
     Found end = open == null ? null : open.end;
-    Found found = end == Found.STORED ? end : find(intent);
-    if (found == Found.UNKNOWN && end != null) {
-      found = end;
-    }
+    Instant asked = Instant.now();
+    Found shown = end == Found.STORED ? Found.UNKNOWN : find(intent);
+    Found found = shown == Found.UNKNOWN && end != null ? end : shown;
     if (found == Found.STORED) {
-      send(id, intent);
+      // What the provider shows was stored last, even if another write began later.
+      send(id, shown == Found.STORED && isSuperseded(intent) ? intent.writtenAt(asked) : intent);
     } else if (found == Found.NOT_STORED && (end != null || age >= SWEEPS_TO_STORE)) {
       takeBack(id, intent);
       if (age >= Sweeps.TO_WATCH) {
         drop(id, intent);
       }
+    } else if (age >= Sweeps.TO_WATCH && isSuperseded(intent)) {
+      takeBack(id, intent);
+      drop(id, intent);
     } else if (age >= SWEEPS_TO_STORE
         && intent.begun().plus(KEPT_AT_MOST).isBefore(Instant.now())) {
       drop(id, intent);
     }
+  }
+
+  private boolean isSuperseded(Intent intent) {
+    RecordStore<IdRecord> ids = IdRecord.store(client);
+    return intent.writes().versions().stream()
+        .map(Given::consent)
+        .filter(one -> !one.version().isOnlyStored())
+        .anyMatch(one -> ids.read(List.of(one.id())).get(0).value().hasLaterThan(one.version()));
   }
 
   private void send(String id, Intent intent) {
@@ -267,11 +281,11 @@ final class PlainWrites {
         .entrySet()
         .removeIf(one -> !applied.replaces(one.getValue()) || isUnderWay(one.getKey()));
     earlier.forEach((id, intent) -> {
-      if (applied.followsOn(intent)) {
+      if (intent.isFollowedBy(applied.consents())) {
         send(id, intent);
       } else {
+        // Its note stays, since another server may yet store it and then stop.
         takeBack(id, intent);
-        drop(id, intent);
       }
     });
   }

@@ -66,7 +66,9 @@ final class Plan {
   final Holdings held;
   final Findings findings;
   final Decisions decisions;
+  final SourceFacts facts;
   final ExportAge age;
+  final Absences absences;
   final List<Consent> inEffect;
   final Map<Target, Wanted> wanted = new LinkedHashMap<>();
 
@@ -85,7 +87,6 @@ final class Plan {
   final List<Grant> earlierEnds = new ArrayList<>();
   final List<Grant> grants = new ArrayList<>();
 
-  private final SourceFacts facts;
   private final RestoreGap gap;
   private final UnreadPermits unread;
   private final SparedGrants spared;
@@ -111,6 +112,7 @@ final class Plan {
     seen = change.before().inEffect(now).stream().collect(Collectors.groupingBy(Consent::id));
     unread = new UnreadPermits(change, decisions, facts.source(), gap);
     age = new ExportAge(this, facts);
+    absences = new Absences(this);
     spared = new SparedGrants(this);
     inEffect.forEach(consent -> consent.permits().forEach(permit -> weigh(consent, permit)));
     wanted.values().forEach(this::planGrant);
@@ -176,6 +178,10 @@ final class Plan {
   private void weigh(Consent consent, Permit permit) {
     Target target = permit.target();
     if (!permit.isInForce(now)) {
+      return;
+    }
+    if (absences.isGone(consent, target)) {
+      findings.report(consent, REFUSED, target, Absences.GONE);
       return;
     }
     boolean denied = decisions.isDenied(consent, target);

@@ -29,6 +29,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,28 @@ final class Reconciler {
     }
 
     boolean isTooLarge() {
-      return update != null && !update.fits();
+      return update != null && !(update.fits() && (update.leavesRoom() || !onlyAddsPermits()));
+    }
+
+    /** New Consents that take nothing away, and settle no doubt, can wait for room. */
+    private boolean onlyAddsPermits() {
+      Change change = plan.change;
+      List<Consent> news =
+          change.given().stream()
+              .map(Given::consent)
+              .filter(one -> change.advances(one.id()))
+              .toList();
+      Set<String> known = change.before().versions().map(Consent::id).collect(Collectors.toSet());
+      return !news.isEmpty()
+          && plan.revokes.isEmpty()
+          && plan.earlierEnds.isEmpty()
+          && holds.doubts().equals(Doubts.NONE)
+          && change.before().doubts().equals(Doubts.NONE)
+          && news.stream()
+              .allMatch(one ->
+                  !known.contains(one.id())
+                      && one.denials().isEmpty()
+                      && one.withdrawn().isEmpty());
     }
   }
 
@@ -106,6 +128,8 @@ final class Reconciler {
 
   /** The patients who got a grant during this run, which is thus no longer their newest word. */
   private final Set<String> overtaken = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> awaitingAnExport = new HashSet<>();
 
   /** The ids of open writes that are known to be rolled back. */
   private final Set<String> forgotten = new HashSet<>();
@@ -139,6 +163,13 @@ final class Reconciler {
         .put(denial, place);
   }
 
+  /**
+   * Has {@link #run} also settle the holds of patients of whom a whole export has no Consent left.
+   */
+  void settleEveryHold() {
+    awaitingAnExport.addAll(keeper.patientsAwaitingAnExport());
+  }
+
   /** Returns once the log has accepted every change. */
   void run(List<Given> versions, Executor threads) {
     Queue<Given> named = new ConcurrentLinkedQueue<>();
@@ -150,6 +181,7 @@ final class Reconciler {
     untilDone(byId.keySet(), threads, some -> findPatients(some, byId, named));
     Map<String, List<Given>> byPatient = group(named, Consent::patient);
     refusedDenials.keySet().forEach(patient -> byPatient.putIfAbsent(patient, List.of()));
+    awaitingAnExport.forEach(patient -> byPatient.putIfAbsent(patient, List.of()));
     untilDone(byPatient.keySet(), threads, some -> reconcile(some, byPatient));
     outcome.finished();
     untilDone(unfinished.keySet(), threads, this::markFinished);
@@ -321,9 +353,9 @@ final class Reconciler {
     Set<String> again =
         patients.write(
             steps.stream()
+                .filter(step -> !step.isTooLarge())
                 .map(Step::update)
                 .filter(Objects::nonNull)
-                .filter(Update::fits)
                 .toList());
     steps.removeIf(step -> again.contains(step.stored.name()));
     steps.forEach(step -> step.plan.findings.unmet.forEach(outcome::unmet));
@@ -405,7 +437,8 @@ final class Reconciler {
       KeptDoubts.Kept kept = keptDoubts.get(stored.name());
       before = kept == null ? before : kept.addedTo(before);
       openWrites.addAll(before.doubts().writes().keySet());
-      Change change = Change.of(stored.name(), settled(before), given, facts, now);
+      Change change =
+          Change.of(stored.name(), settled(before), given, facts.about(stored.name()), now);
       boolean commits =
           mode == Mode.APPLY && write != null && before.doubts().writes().containsKey(write.id());
       changes.put(stored, commits ? change.asWeighed() : change);
@@ -418,7 +451,8 @@ final class Reconciler {
             new Plan(
                 change,
                 new Holdings(client, change, states),
-                overtaken.contains(change.patient()) ? facts.overrulingNothing() : facts,
+                (overtaken.contains(change.patient()) ? facts.overrulingNothing() : facts)
+                    .about(change.patient()),
                 gap);
     changes.forEach((stored, change) ->
         steps.add(
@@ -480,7 +514,7 @@ final class Reconciler {
     PatientRecord kept = change.after();
     if (mode == Mode.APPLY) {
       Set<String> marked = new HashSet<>(plan.findings.onlyOnce);
-      kept = plan.age.notedIn(kept.marking(marked, true));
+      kept = plan.absences.notedIn(plan.age.notedIn(kept.marking(marked, true)));
       change.given().stream()
           .map(given -> given.consent().id())
           .filter(kept::isUnfinished)

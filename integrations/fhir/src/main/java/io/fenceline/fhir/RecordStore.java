@@ -36,6 +36,7 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
   static final int AT_ONCE = 50;
 
   private static final int MAX_BYTES = 64_000;
+  private static final int RESERVE_BYTES = 8_000;
   private static final String FORMAT = "1:";
 
   /** Only for a record that has {@link Doubts}, so that older programs read all others. */
@@ -60,6 +61,11 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
   record Update(String name, long revision, String encoded) {
     boolean fits() {
       return encoded.length() <= MAX_BYTES;
+    }
+
+    /** Whether it leaves the room that withdrawals and their holds may need. */
+    boolean leavesRoom() {
+      return encoded.length() <= MAX_BYTES - RESERVE_BYTES;
     }
   }
 

@@ -1,10 +1,8 @@
 package io.fenceline.fhir;
 
 import io.fenceline.receipt.Target;
-import java.time.Instant;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the source of some Consents knows of them, beyond what they say. Each test takes an id.
@@ -12,14 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param mayExtend whether that Consent is newer than any end that one of its grants has
  * @param overrules whether it is newer than whatever its dates cannot be ordered against
  * @param releases whether the grants stand that they leave in doubt
- * @param exported when their export began, if that is known
  */
 record SourceFacts(
     BiPredicate<String, Target> mayExtend,
     Predicate<String> overrules,
     Source source,
     boolean releases,
-    @Nullable Instant exported) {
+    Export export) {
   static final SourceFacts NONE =
       new SourceFacts((id, grant) -> false, id -> false, Source.WHOLE, false);
 
@@ -28,16 +25,28 @@ record SourceFacts(
       Predicate<String> overrules,
       Source source,
       boolean releases) {
-    this(mayExtend, overrules, source, releases, null);
+    this(mayExtend, overrules, source, releases, Export.NONE);
   }
 
-  /** Whether they come from files that may leave a withdrawal's replacement out. */
-  boolean isOfAPart() {
-    return source == Source.PERHAPS_A_PART || source == Source.LACKS_PAGES;
+  /** Whether the files may leave out a replacement that was written with this version. */
+  boolean mayLackRestOf(Version version) {
+    return source == Source.PERHAPS_A_PART
+        || source == Source.LACKS_PAGES
+        || export.mayOverlap(version);
+  }
+
+  /**
+   * A search for some patients' Consents is only a part for any other, whose Consent it may have
+   * moved.
+   */
+  SourceFacts about(String patient) {
+    return source == Source.WHOLE && !export.covers().test(patient)
+        ? new SourceFacts(mayExtend, overrules, Source.PERHAPS_A_PART, releases, export)
+        : this;
   }
 
   SourceFacts overrulingNothing() {
-    return new SourceFacts(mayExtend, id -> false, source, releases, exported);
+    return new SourceFacts(mayExtend, id -> false, source, releases, export);
   }
 
   enum Source {

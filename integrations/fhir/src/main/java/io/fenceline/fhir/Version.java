@@ -66,6 +66,11 @@ record Version(long number, @Nullable Instant updated, Span dated) {
     return updated == null && !isComparableByMeta(other) && follows(other);
   }
 
+  /** The best that is known of when it was written. */
+  Instant written() {
+    return updated == null ? dated.first() : updated;
+  }
+
   /** The start of its {@code dateTime}, unless that leaves room for the time of writing. */
   Instant decidedAt() {
     return updated != null && !dated.last().isBefore(updated) ? updated : dated.first();

@@ -280,7 +280,7 @@ class ConsentDecisionsIT extends OnePatient {
         new Outcome() {
           @Override
           public void unmet(Unmet unmet) {
-            load(consent("b"));
+            load(consent("b", written(1)));
           }
         };
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), interleaving);

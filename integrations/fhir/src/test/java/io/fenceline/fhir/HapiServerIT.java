@@ -319,11 +319,20 @@ class HapiServerIT {
   }
 
   @Test
-  @KnownBug(name = "failed-commit-still-revokes", failsWith = "the grant of a full record")
   void norDoesOneOfAPatientWhoseRecordIsFull() throws Exception {
+    failToWithdrawBeside(CONDITION);
+  }
+
+  @Test
+  @KnownBug(name = "failed-commit-still-revokes", failsWith = "the grant of a full record")
+  void evenIfItIsFullOfWithdrawals() throws Exception {
+    failToWithdrawBeside(CONDITION, "/status='inactive'");
+  }
+
+  private void failToWithdrawBeside(String... filler) throws Exception {
     put(201);
     GrantState before = state(observations);
-    fillTheRecord();
+    fillTheRecord(filler);
     assertThat(state(observations)).isEqualTo(before);
     IAnonymousInterceptor fail =
         (pointcut, parameters) -> {
@@ -341,10 +350,10 @@ class HapiServerIT {
   }
 
   /** Loads Consents in ever smaller batches, until the log has no room for one more. */
-  private void fillTheRecord() {
+  private void fillTheRecord(String... filler) {
     for (int batch = 1_024; batch > 0; ) {
       JsonNode[] more =
-          Stream.generate(() -> consent(CONDITION).put("id", UUID.randomUUID().toString()))
+          Stream.generate(() -> consent(filler).put("id", UUID.randomUUID().toString()))
               .limit(batch)
               .toArray(JsonNode[]::new);
       if (Load.of(client, false, more).notes.stream().anyMatch(n -> n.contains("more Consents"))) {
@@ -375,6 +384,51 @@ class HapiServerIT {
     slow.committing(new Write(null, permit, ofThisServer()));
     slow.succeeded();
     assertThat(state(observations).ticket()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWithdrawalThatIsStoredLastWinsThoughAnotherWriteBeganLater(boolean itsServerDies)
+      throws Exception {
+    put(201);
+    var withdrawal = parse(consent("/status='inactive'"));
+    Write write = new Write(parse(consent()), withdrawal, ofThisServer());
+    HookedWrites slow;
+    try (FencelineClient own = FencelineClient.open(cluster.profile())) {
+      slow = new HookedWrites(new PlainWrites(own), new WriteReader(own), true);
+      slow.storing(write);
+      slow.committing(write);
+      put(200, "/language='en'");
+      provider.store(withdrawal.copy());
+      if (!itsServerDies) {
+        slow.succeeded();
+        assertThat(state(observations).ticket()).isNull();
+      }
+    }
+    Awaitility.await()
+        .atMost(RETRY_LIMIT)
+        .until(() -> state(observations), new GrantState(1, null)::equals);
+  }
+
+  @Test
+  void aDeletionWhoseServerDiedAtAnotherAddressIsNotUndoneByTheNextPermit() throws Exception {
+    put(201);
+    String old = state(observations).ticket();
+    RequestDetails elsewhere = ofThisServer();
+    elsewhere.setFhirServerBase("http://127.0.0.1:1");
+    try (FencelineClient mortal = FencelineClient.open(cluster.profile())) {
+      new ConsentInterceptor(mortal).deleting(parse(consent()), elsewhere, null);
+    }
+    provider.delete(new IdType("Consent", patient), new SystemRequestDetails());
+    Thread.sleep(100);
+    var anew = new HookedWrites(new PlainWrites(client), new WriteReader(client), true);
+    var permit = parse(consent("/dateTime='" + Instant.now() + "'"));
+    Write creation = new Write(null, permit, ofThisServer());
+    anew.storing(creation);
+    anew.committing(creation);
+    provider.store(permit.copy());
+    anew.succeeded();
+    assertThat(state(observations).ticket()).isNotNull().isNotEqualTo(old);
   }
 
   @Test

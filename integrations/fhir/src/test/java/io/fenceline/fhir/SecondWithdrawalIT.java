@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.GrantState;
-import io.fenceline.harness.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -90,7 +89,7 @@ class SecondWithdrawalIT extends OnePatient {
     "false,,,,0",
     "false,2026-03-04T00:00:00Z,,,0",
     "false,,,2026-03-04T00:00:00Z,0",
-    "false,now,,,1",
+    "false,now,,,0",
     "false,,,now,1"
   })
   void onlyAnExportThatBeganLaterShowsThatNothingReplacesAConsentWhichItLacks(
@@ -211,8 +210,9 @@ class SecondWithdrawalIT extends OnePatient {
     assertThat(state()).isEqualTo(before);
   }
 
-  @Test
-  void soIsOneThatAnEarlierReleaseHasHeld() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsOneThatAnEarlierReleaseHasHeld(boolean isFromBefore) {
     load(permit(2));
     GrantState before = state();
     loadPart(deletion(2));
@@ -223,8 +223,13 @@ class SecondWithdrawalIT extends OnePatient {
     assertThat(undated).hasSize(1);
     records.write(
         List.of(RecordStore.update(stored, stored.value().with(doubts.withPauses(undated)))));
-    load(consent("next", dated(1)));
-    assertThat(state()).isEqualTo(before);
+    if (isFromBefore) {
+      load(consent("next", dated(1)));
+      assertThat(state()).isEqualTo(before);
+    } else {
+      load(consent("next", "/dateTime='" + Instant.now().plusSeconds(2) + "'"));
+      assertThat(state().ticket()).isNotNull().isNotEqualTo(before.ticket());
+    }
   }
 
   @Test
@@ -237,7 +242,6 @@ class SecondWithdrawalIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(name = "deletion-on-incomplete-page-stays-held", failsWith = "her only grant")
   void aWholeExportRevokesAlthoughItHasNothingOfThePatient() {
     load(permit(1));
     ObjectNode page = deletion(1);

@@ -119,8 +119,9 @@ class WithdrawnAccessIT extends OnePatient {
 
   @Test
   void aVersionThatTurnsIntoADenialUnderItsOldDateIsNamedBesideALaterPermit() {
-    load(consent("a", V1), consent("b", "/dateTime='2026-06-01'"));
-    assertThat(load(consent("a", written(2), DENY)).notes)
+    JsonNode later = consent("b", "/dateTime='2026-06-01'");
+    load(consent("a", V1), later);
+    assertThat(load(consent("a", written(2), DENY), later).notes)
         .singleElement()
         .asString()
         .contains("STAYS LIVE");
@@ -145,7 +146,7 @@ class WithdrawnAccessIT extends OnePatient {
     JsonNode withdrawal =
         withMeta ? consent("open", written(2), INACTIVE) : consent("open", INACTIVE);
     for (int run = 0; run < 2; run++) {
-      assertThat(load(withdrawal).notes).hasSize(withMeta ? 0 : 1);
+      assertThat(load(withdrawal, consent("short", V1, ENDS)).notes).hasSize(withMeta ? 0 : 1);
       assertThat(state().ends()).isEqualTo(withMeta ? END : null);
     }
   }
@@ -282,7 +283,7 @@ class WithdrawnAccessIT extends OnePatient {
     load(consent("c0", V1));
     for (int round = 0; round < 200; round++) {
       JsonNode withdrawal = consent("c" + round, written(2), INACTIVE);
-      JsonNode next = consent("c" + (round + 1), V1);
+      JsonNode next = consent("c" + (round + 1), written(1));
       CompletableFuture<?> other =
           CompletableFuture.supplyAsync(() -> whole ? load(withdrawal) : loadPart(withdrawal));
       LockSupport.parkNanos(round % 40 * 500_000L);
@@ -679,12 +680,14 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   private JsonNode[] pagesWithAWithdrawal(String pages) {
-    JsonNode withdrawal = consent("a", written(2), INACTIVE);
+    JsonNode withdrawal =
+        consent("a", "/meta={'versionId':'2','lastUpdated':'2026-03-02T09:00:00Z'}", INACTIVE);
     List<String> relations = List.of("self", "next", "previous");
     return List.of(pages.split(",", -1)).stream()
         .map(page -> {
           ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
           bundle.put("type", "searchset").putArray("entry").addObject().set("resource", withdrawal);
+          bundle.put("timestamp", "2026-03-03T09:00:00Z");
           ArrayNode links = bundle.putArray("link");
           String[] urls = page.split(" ", -1);
           for (int i = 0; i < urls.length; i++) {

@@ -1,0 +1,231 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.client.GrantState;
+import io.fenceline.fhir.ConsentBatch.Option;
+import io.fenceline.receipt.Target;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an export proves by what it has, and by what it lacks. Days count from 1 March. */
+class ExportProofIT extends OnePatient {
+  private static final GrantState REVOKED = new GrantState(1, null);
+  private static final String GOALS = "/provision/class/0/code='Goal'";
+  private static final String OTHER_REFERENCE =
+      "/provision/actor/0/reference/reference='Organization/8'";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"repeats an entry", "began earlier", "has no time"})
+  void aSearchThatRanWhileAConsentWasReplacedCostsNoTicket(String how) {
+    load(permit(1));
+    GrantState before = state();
+    JsonNode other = consent("other", dated(1), meta(1, 1), GOALS);
+    ObjectNode first = link(Samples.page("Consent", 2, other), "next", "Consent?page=2");
+    ObjectNode second =
+        link(Samples.page("Consent?page=2", 2, withdrawal(1)), "previous", "Consent");
+    if (how.equals("repeats an entry")) {
+      second.put("total", 3).withArrayProperty("entry").addObject().set("resource", other);
+    }
+    if (!how.equals("has no time")) {
+      String began = day(how.equals("began earlier") ? 2 : 3).minusSeconds(10).toString();
+      first.put("timestamp", began);
+      second.put("timestamp", began);
+    }
+    for (int run = 0; run < 2; run++) {
+      loadPart(first, second);
+      assertThat(usable()).doesNotContain(diary);
+    }
+    load(permit(1), other);
+    load(withdrawal(1), permit(2), other);
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void aWithdrawalDuringAnExportIsRevokedByTheNextOne() {
+    load(permit(1));
+    Load.exportedAt(client, day(2).minusSeconds(10), withdrawal(1));
+    assertThat(state().epoch()).isZero();
+    assertThat(usable()).isEmpty();
+    Load.exportedAt(client, day(3), withdrawal(1));
+    assertThat(state()).isEqualTo(REVOKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSearchForOnePatientRevokesNothingOfAnother(boolean saidToBeWhole) {
+    load(permit(1));
+    GrantState before = state();
+    ObjectNode moved = consent("c1", dated(1), meta(2, 2));
+    moved.putObject("patient").put("reference", "Patient/not-" + patient);
+    Load.with(
+        client,
+        saidToBeWhole ? Set.of(Option.WHOLE) : Set.of(),
+        Samples.page("Consent?patient=not-" + patient, 1, moved));
+    assertThat(usable()).isEmpty();
+    loadPart(Samples.page("Consent?patient=" + patient, 1, permit(2)));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWithdrawalBesideAVanishedConsentStopsAccessAndTheNextExportRevokes(boolean timed) {
+    export(timed, 1, permit(1));
+    export(timed, 2, permit(2));
+    for (int run = 0; run < 2; run++) {
+      assertThat(export(timed, 3, withdrawal(2)).notes).contains(Absences.MISSED);
+      assertThat(usable()).isEmpty();
+      assertThat(state().epoch()).isZero();
+    }
+    export(timed, 1, permit(1));
+    assertThat(usable()).as("after an old export").isEmpty();
+    export(true, 4, withdrawal(2));
+    assertThat(state()).isEqualTo(REVOKED);
+    export(timed, 1, permit(1));
+    assertThat(state()).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void aConsentThatExportsSkipKeepsItsTicket() {
+    export(true, 2, withdrawal(1), permit(2));
+    GrantState before = state();
+    for (int day = 3; day < 6; day++) {
+      export(true, day, withdrawal(1));
+      assertThat(usable()).isEmpty();
+    }
+    export(true, 6, withdrawal(1), permit(2));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOperatorDecidesAboutAConsentThatHasOnlyVanished(boolean stands) {
+    export(true, 1, permit(1));
+    GrantState before = state();
+    JsonNode other = consent("other", dated(2), meta(1, 2), GOALS);
+    export(true, 2, other);
+    assertThat(usable()).doesNotContain(diary);
+    Load.with(client, Set.of(stands ? Option.RELEASE : Option.OVERRULE), other);
+    export(true, 3, other);
+    assertThat(state()).isEqualTo(stands ? before : REVOKED);
+  }
+
+  @Test
+  void aPatientCanConsentAnewWhileHerConsentIsMissed() {
+    export(true, 1, permit(1));
+    export(true, 3, withdrawal(2));
+    loadPart(consent("anew", now(), written(1)));
+    assertThat(usable()).containsExactly(diary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOlderExportGivesNoWithdrawnGrantAgainByAConsentThatWasDeleted(boolean timed) {
+    export(timed, 1, permit(1));
+    export(timed, 4, withdrawal(1), withdrawal(3));
+    assertThat(export(timed, 2, withdrawal(1), permit(2)).notes).contains(Absences.GONE);
+    assertThat(state()).isEqualTo(REVOKED);
+    export(timed, 5, withdrawal(1), withdrawal(3));
+    assertThat(state()).isEqualTo(REVOKED);
+    export(timed, 6, withdrawal(1), withdrawal(3), permit(2));
+    assertThat(usable()).as("once a newer export has that Consent").containsExactly(diary);
+  }
+
+  @Test
+  void aFastClockDoesNotMakeAnExportNewerThanAWithdrawal() {
+    load(permit(1));
+    GrantState before = state();
+    String recently =
+        "/meta={'versionId':'2','lastUpdated':'" + Instant.now().minusSeconds(200) + "'}";
+    JsonNode closed = consent("c1", dated(1), recently, "/status='inactive'");
+    loadPart(link(Samples.page("Consent", 2, closed), "next", "Consent?page=2"));
+    Load.exportedAt(client, Instant.now(), consent("other", dated(1), meta(1, 1), GOALS));
+    load(closed, permit(2));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void aWholeExportRevokesWhatAnUndatedDeletionInAPartLeftHeld() {
+    load(permit(1));
+    ObjectNode deletion = History.bundle(List.of());
+    deletion
+        .withArrayProperty("entry")
+        .addObject()
+        .putObject("request")
+        .put("method", "DELETE")
+        .put("url", "Consent/c1" + patient);
+    loadPart(deletion);
+    assertThat(state().epoch()).isZero();
+    Load.exportedAt(client, Instant.now(), consent("other", GOALS));
+    assertThat(state()).isEqualTo(REVOKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"withdrawal", "denial", "withdrawal, of one name"})
+  void aNameThatWasCorrectedOnlyHoldsTheOtherApp(String how) {
+    Target coach = new Target(patient, "Organization/7", diary.scope());
+    GrantState made = grant(coach);
+    String named = how.endsWith("name") ? dated(1) : OTHER_REFERENCE;
+    load(consent("a", written(1), Samples.BOTH_NAMES));
+    load(consent("a", written(2), named));
+    assertThat(usable()).containsExactlyInAnyOrder(coach, diary);
+    JsonNode ending =
+        how.equals("denial")
+            ? consent("a", written(3), now(), named, "/provision/type='deny'", "/provision/period")
+            : consent("a", written(3), named, "/status='inactive'");
+    load(ending);
+    load(ending);
+    assertThat(usable()).isEmpty();
+    Load.with(client, Set.of(Option.WHOLE, Option.RELEASE), ending);
+    assertThat(await(client.lookUp(coach))).isEqualTo(made);
+  }
+
+  /** Another patient's Consent is written on each day, as on any busy server. */
+  private Load export(boolean timed, int day, JsonNode... consents) {
+    ObjectNode bundle = History.bundle(List.of());
+    ObjectNode others = consent("others" + day, dated(day), meta(1, day));
+    others.putObject("patient").put("reference", "Patient/" + day + patient);
+    bundle.withArrayProperty("entry").addObject().set("resource", others);
+    for (JsonNode consent : consents) {
+      bundle.withArrayProperty("entry").addObject().set("resource", consent);
+    }
+    return timed ? Load.exportedAt(client, day(day).plusSeconds(3_600), bundle) : load(bundle);
+  }
+
+  private JsonNode permit(int day) {
+    return consent("c" + day, dated(day), meta(1, day));
+  }
+
+  /** It is written on the day after its permit. */
+  private JsonNode withdrawal(int day) {
+    return consent("c" + day, dated(day), meta(2, day + 1), "/status='inactive'");
+  }
+
+  private static ObjectNode link(ObjectNode page, String relation, String to) {
+    page.withArrayProperty("link")
+        .addObject()
+        .put("relation", relation)
+        .put("url", "https://fhir.example/R4/" + to);
+    return page;
+  }
+
+  private static Instant day(int day) {
+    return Instant.parse("2026-02-28T09:00:00Z").plus(Duration.ofDays(day));
+  }
+
+  private static String dated(int day) {
+    return "/dateTime='" + day(day) + "'";
+  }
+
+  private static String meta(int number, int day) {
+    return "/meta={'versionId':'" + number + "','lastUpdated':'" + day(day) + "'}";
+  }
+}

@@ -48,7 +48,7 @@ active proctype loads() {
         gone = gone || (missed && day >= withdrawn && day > known);
 #endif
 #ifndef ABSENCE_IS_IGNORED
-        known = (!missed && day > known -> day : known);
+        known = ((!missed || (day >= withdrawn && !shown)) && day > known -> day : known);
         missed = true;
 #endif
         shown = shown || (day >= withdrawn && day >= deleted)

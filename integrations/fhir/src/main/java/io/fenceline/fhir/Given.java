@@ -47,6 +47,18 @@ record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds, 
     return pastTheirEnds.stream().anyMatch(permit -> IN_ERROR.equals(permit.ends()));
   }
 
+  Given as(Consent other) {
+    return new Given(place, other, pastTheirEnds, origin);
+  }
+
+  /** A version that a server has only shown as the replaced one stays the older. */
+  Given writtenNoEarlierThan(Instant time) {
+    Version own = consent.version();
+    return own.isOnlyStored() || !time.isAfter(own.written())
+        ? this
+        : as(consent.as(new Version(own.number(), time, own.dated())));
+  }
+
   Given with(Consent other) {
     List<Consent.Permit> its =
         pastTheirEnds.stream()

@@ -58,6 +58,7 @@ final class HookedWrites {
     begun.open.committing(one, read);
     if (!isFollowed) {
       writes.remove(begun);
+      Sweeps.attempt("order a write", read::followTheLog);
       begun.open.stored(read);
     }
   }

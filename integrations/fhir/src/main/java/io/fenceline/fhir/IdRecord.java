@@ -2,6 +2,7 @@ package io.fenceline.fhir;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.FencelineClient;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,13 @@ record IdRecord(
     return version.patient().isEmpty()
         || patients.size() < MAX_PATIENTS
         || patients.containsKey(version.patient());
+  }
+
+  Instant lastWritten() {
+    return Stream.concat(patients.values().stream(), Stream.of(emptied, suspended))
+        .flatMap(known -> Stream.ofNullable(known == null ? null : known.updated()))
+        .max(Instant::compareTo)
+        .orElse(Instant.EPOCH);
   }
 
   boolean hasLaterThan(Version version) {

@@ -38,15 +38,9 @@ record Intent(
                 .anyMatch(theirs -> theirs.id.equals(own.id) && theirs.before.equals(own.after)));
   }
 
-  Intent writtenAt(Instant time) {
-    return with(consents, writes.versions().stream().map(one -> writtenAt(one, time)).toList());
-  }
-
-  private static Given writtenAt(Given given, Instant time) {
-    Version old = given.consent().version();
-    Version stamped = old.isOnlyStored() ? old : new Version(old.number(), time, old.dated());
-    return new Given(
-        given.place(), given.consent().as(stamped), given.pastTheirEnds(), given.origin());
+  Intent writtenNoEarlierThan(Instant time) {
+    return with(
+        consents, writes.versions().stream().map(one -> one.writtenNoEarlierThan(time)).toList());
   }
 
   /** Whether it writes again all that an earlier one may have. */

@@ -1,6 +1,7 @@
 package io.fenceline.fhir;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,6 +42,10 @@ record PatientRecord(
 
   PatientRecord {
     inDoubt = Doubts.NONE.equals(inDoubt) ? null : inDoubt;
+  }
+
+  static RecordStore<PatientRecord> store(FencelineClient client) {
+    return new RecordStore<>(client, "Patient/", PatientRecord.class, EMPTY);
   }
 
   enum Hold {

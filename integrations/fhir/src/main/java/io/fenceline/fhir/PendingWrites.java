@@ -202,6 +202,7 @@ final class PendingWrites implements TransactionSynchronization {
           "the ConsentInterceptor was given another EntityManagerFactory than that of this write");
     }
     EntityManager transaction = holder.getEntityManager();
+    all.followTheLog();
     OpenWrite.Name entry = outbox.add(transaction, all.lateWithEnds());
     TransactionSynchronizationManager.registerSynchronization(
         new TransactionSynchronization() {

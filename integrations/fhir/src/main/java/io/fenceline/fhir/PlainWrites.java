@@ -78,6 +78,7 @@ final class PlainWrites {
      * @param read as of now
      */
     void answered(WriteSet read) {
+      Sweeps.attempt("order a write", read::followTheLog);
       WriteSet counts = find(intent) == Found.STORED ? read : begun;
       intent = intent.with(intent.consents(), counts.versions());
       stored(counts);
@@ -148,6 +149,7 @@ final class PlainWrites {
     }
     // Inside a transaction, the provider would show what that has yet to commit.
     boolean mayRead = !ConsentInterceptor.inTransaction();
+    read.followTheLog();
     read.check(id -> sendIfStored(id, expected(writes), mayRead));
     Open open = open(writes, read, read.lateWithEnds(), isFollowed);
     try {
@@ -233,24 +235,32 @@ final class PlainWrites {
   private void settle(String id, Intent intent, int age) {
     Open open = own.get(id);
     Found end = open == null ? null : open.end;
-    Instant asked = Instant.now();
-    Found shown = end == Found.STORED ? Found.UNKNOWN : find(intent);
-    Found found = shown == Found.UNKNOWN && end != null ? end : shown;
+    Instant next = isSuperseded(intent) ? nextStamp(intent) : Instant.EPOCH;
+    Found shown = find(intent);
+    Found found = end == Found.STORED || (shown == Found.UNKNOWN && end != null) ? end : shown;
     if (found == Found.STORED) {
       // What the provider shows was stored last, even if another write began later.
-      send(id, shown == Found.STORED && isSuperseded(intent) ? intent.writtenAt(asked) : intent);
+      send(id, shown == Found.STORED ? intent.writtenNoEarlierThan(next) : intent);
     } else if (found == Found.NOT_STORED && (end != null || age >= SWEEPS_TO_STORE)) {
       takeBack(id, intent);
       if (age >= Sweeps.TO_WATCH) {
         drop(id, intent);
       }
-    } else if (age >= Sweeps.TO_WATCH && isSuperseded(intent)) {
+    } else if (age >= Sweeps.TO_WATCH && next.isAfter(Instant.EPOCH)) {
       takeBack(id, intent);
       drop(id, intent);
     } else if (age >= SWEEPS_TO_STORE
         && intent.begun().plus(KEPT_AT_MOST).isBefore(Instant.now())) {
       drop(id, intent);
     }
+  }
+
+  private Instant nextStamp(Intent intent) {
+    LogOrder order = new LogOrder(client);
+    return intent.consents().stream()
+        .map(one -> order.nextStamp(one.id()))
+        .max(Instant::compareTo)
+        .orElseThrow();
   }
 
   private boolean isSuperseded(Intent intent) {

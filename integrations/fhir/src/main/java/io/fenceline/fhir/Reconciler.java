@@ -153,7 +153,7 @@ final class Reconciler {
     this.outcome = outcome;
     gap = new RestoreGap(client);
     ids = IdRecord.store(client);
-    patients = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+    patients = PatientRecord.store(client);
   }
 
   /** Has {@link #run} hold whatever this may deny. */

@@ -51,6 +51,11 @@ final class WriteSet {
   /** What {@link #check} has found. */
   private final List<Outcome.Unmet> found = new ArrayList<>();
 
+  private final boolean numbered;
+
+  /** By id, the latest date of a permit that each new denial wins over. */
+  private final Map<String, Instant> deniesUpTo = new HashMap<>();
+
   private boolean takesAway;
 
   /** Only a write that asks for more of a grant may move the end that someone else has set. */
@@ -75,6 +80,7 @@ final class WriteSet {
       FencelineClient client, ConsentReader reader, Collection<Write> writes, boolean numbered) {
     this.reader = reader;
     this.client = client;
+    this.numbered = numbered;
     Instant now = Instant.now();
     Map<Write, String> refused = new LinkedHashMap<>();
     for (Write write : writes) {
@@ -103,6 +109,16 @@ final class WriteSet {
     if (!refused.isEmpty()) {
       throw refusalOf(refused);
     }
+  }
+
+  /** Makes them later than all that the log has by now, whatever this server's clock says. */
+  void followTheLog() {
+    LogOrder order = new LogOrder(client);
+    versions.replaceAll(one -> {
+      Instant latest = deniesUpTo.get(one.place());
+      Given timed = latest == null ? one : asking(() -> order.denying(one, latest));
+      return numbered ? timed : asking(() -> order.written(timed));
+    });
   }
 
   /**
@@ -215,7 +231,11 @@ final class WriteSet {
 
   /** A denial that an update brings is decided now, and one that it keeps is not decided again. */
   private Consent timed(Consent next, @Nullable Consent earlier, Write write, Instant now) {
-    if (write.stored == null || next.denials().isEmpty()) {
+    if (next.denials().isEmpty()) {
+      return next;
+    }
+    if (write.stored == null) {
+      deniesUpTo.put(next.id(), next.version().dated().last());
       return next;
     }
     if (earlier != null && next.denials().stream().allMatch(earlier::implies)) {
@@ -227,6 +247,7 @@ final class WriteSet {
       return next;
     }
     changed.add(next.id());
+    deniesUpTo.put(next.id(), Instant.MAX);
     return next.denyingAsOf(now);
   }
 

@@ -34,6 +34,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -429,6 +430,41 @@ class HapiServerIT {
     provider.store(permit.copy());
     anew.succeeded();
     assertThat(state(observations).ticket()).isNotNull().isNotEqualTo(old);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/status='inactive'", DENIAL, CONDITION, "deletion"})
+  void aServerWhoseClockWasAheadBarsNoWithdrawal(String change) throws Exception {
+    put(201);
+    storeFromADayAhead(consent());
+    if (change.equals("deletion")) {
+      send(request().DELETE(), 204);
+    } else {
+      put(200, change);
+    }
+    assertThat(state(observations).ticket()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDenialOnASlowServerWinsOverThePermitBeforeIt(boolean isUpdate) throws Exception {
+    if (isUpdate) {
+      put(201, "/status='draft'");
+    }
+    Instant elsewhere = Instant.now().plusSeconds(30);
+    storeFromADayAhead(consent("/dateTime='" + elsewhere + "'").put("id", "yes" + patient));
+    assertThat(state(observations).ticket()).isNotNull();
+    put(isUpdate ? 200 : 201, DENIAL, "/dateTime='" + elsewhere.plusSeconds(2) + "'");
+    assertThat(state(observations).ticket()).isNull();
+  }
+
+  /** Leaves the log as a plain server with such a clock does. */
+  private static void storeFromADayAhead(ObjectNode json) {
+    Clock fast = Clock.offset(Clock.systemUTC(), Duration.ofDays(1));
+    var envelope = new ConsentReader.Envelope("", "", fast.instant());
+    Given version =
+        new ConsentReader(fast).read("elsewhere", new Element("Consent", json), envelope);
+    assertThat(new LateWrites(List.of(version), null).send(cluster.client(), null)).isTrue();
   }
 
   @Test

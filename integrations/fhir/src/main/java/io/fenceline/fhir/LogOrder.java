@@ -1,0 +1,40 @@
+package io.fenceline.fhir;
+
+import io.fenceline.client.FencelineClient;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Puts a server's write after what the log already has. The servers' clocks may differ or be put
+ * back, and a patient's No must not lose to an earlier Yes for that.
+ */
+record LogOrder(FencelineClient client) {
+  /** The earliest stamp that follows every known version of that Consent. */
+  Instant nextStamp(String id) {
+    return IdRecord.store(client).read(List.of(id)).get(0).value().lastWritten().plusMillis(1);
+  }
+
+  /** For a server that does not number its versions. */
+  Given written(Given given) {
+    return given.consent().version().isOnlyStored() || given.consent().id().isEmpty()
+        ? given
+        : given.writtenNoEarlierThan(nextStamp(given.consent().id()));
+  }
+
+  /** Has a denial win over the permits on record that were decided by that time. */
+  Given denying(Given given, Instant latest) {
+    Consent denial = given.consent();
+    Instant time =
+        PatientRecord.store(client)
+            .read(List.of(denial.patient()))
+            .get(0)
+            .value()
+            .versions()
+            .filter(one -> !one.permits().isEmpty() && !one.id().equals(denial.id()))
+            .map(one -> one.decided().first())
+            .filter(decided -> decided.isAfter(denial.decided().last()) && !decided.isAfter(latest))
+            .max(Instant::compareTo)
+            .orElse(denial.decided().last());
+    return given.as(denial.denyingAsOf(time));
+  }
+}

@@ -26,6 +26,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -179,6 +180,26 @@ class HeldLinesIT extends OnCluster {
     String log = bytes.toString(UTF_8);
     assertThat(log).doesNotContain(SECRET);
     assertThat(log.lines().filter(line -> line.endsWith(" valid"))).hasSize(500);
+  }
+
+  @Test
+  void closingGuardWaitsForTheOnlyLineOfAShortJob() throws Exception {
+    var log = new ByteArrayOutputStream();
+    var queue = new MemoryHandler(new StreamHandler(log, new SimpleFormatter()), 10, Level.OFF);
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(queue);
+    // Long enough for the lines of other tests not to count.
+    Thread.sleep(300);
+    long loggedNanos;
+    try (Guard own = host.guard("closing")) {
+      loggedNanos = System.nanoTime();
+      own.run(ticket, permit -> logger.severe("valid"));
+    }
+    assertThat(Duration.ofNanos(System.nanoTime() - loggedNanos))
+        .as("the time that an appender had to take the line")
+        .isGreaterThanOrEqualTo(Duration.ofMillis(200));
+    queue.close();
   }
 
   @Test

@@ -34,8 +34,8 @@ public final class QueuedLines {
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** When an appender last took a line from a queue. */
-  private static volatile long lastTakenNanos = System.nanoTime() - IDLE_NANOS;
+  /** When a line with tickets was last logged, or an appender took one from a queue. */
+  private static volatile long lastMovedNanos = System.nanoTime() - IDLE_NANOS;
 
   private QueuedLines() {}
 
@@ -63,7 +63,7 @@ public final class QueuedLines {
   public static void awaitWritten() {
     long start = System.nanoTime();
     while (!AUTHORS.isEmpty()
-        && System.nanoTime() - lastTakenNanos < IDLE_NANOS
+        && System.nanoTime() - lastMovedNanos < IDLE_NANOS
         && System.nanoTime() - start < LONGEST_WAIT_NANOS
         && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(IDLE_NANOS / 10);
@@ -75,7 +75,7 @@ public final class QueuedLines {
     Object event = arguments instanceof Object[] all && all.length > 0 ? all[0] : null;
     Author author = event == null ? null : AUTHORS.get(event);
     if (author != null && !author.tickets().equals(WriteGate.tickets())) {
-      lastTakenNanos = System.nanoTime();
+      lastMovedNanos = System.nanoTime();
       HeldLine.enterQueued(author);
     } else if (author != null && HeldLine.isUnderWay()) {
       HeldLine.enterQueued(author);
@@ -100,6 +100,7 @@ public final class QueuedLines {
   private static void note(@Nullable Object event, @Nullable Author author) {
     if (event != null && author != null) {
       AUTHORS.put(event, author);
+      lastMovedNanos = System.nanoTime();
     } else if (event != null) {
       AUTHORS.remove(event);
     }

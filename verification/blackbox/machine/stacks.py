@@ -125,6 +125,7 @@ class StackHost(Host):
             *(self.release() / "bin/fenceline", "sidecar", f"--name={self.setting.name}.python", "--owner=audit"),
             *(f"--host-dir={self._shared}", f"--export-dir={self._files}", "--pid-permits-only"),
             *(f"--port={self._ports['python']}", *self._sidecar_ports()),
+            *(["--direct"] if self.release() == self.setting.checkout else []),
         ]
 
     def _python(self) -> Command:

@@ -206,7 +206,7 @@ public final class Pipeline {
             response.fail(403, "not-granted", "this app has no grant for that patient");
           }
         };
-    try (var _ = ExportServer.onLoopback(guard, port, handler)) {
+    try (var _ = ExportServer.onLoopback(guard, port, handler).direct()) {
       System.out.println("ready");
       Thread.currentThread().join();
     }

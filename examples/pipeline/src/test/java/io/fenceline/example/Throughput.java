@@ -174,7 +174,7 @@ final class Throughput {
             response.write(chunk);
           }
         };
-    try (var server = ExportServer.onLoopback(owner, 0, handler);
+    try (var server = ExportServer.onLoopback(owner, 0, handler).direct();
         var body = URI.create("http://127.0.0.1:" + server.port()).toURL().openStream()) {
       return body.transferTo(OutputStream.nullOutputStream()) >> 20;
     }

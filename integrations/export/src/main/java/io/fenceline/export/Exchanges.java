@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,13 +39,20 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final GuardedSocket socket;
   private final RequestRoom bodies;
   private final ExportServer.Handler handler;
+  private final BooleanSupplier isDirect;
 
   private record Exchange(Room.Share body, Runnable start) {}
 
   /** The first is being answered. */
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
 
-  Exchanges(Guard guard, GuardedSocket socket, RequestRoom bodies, ExportServer.Handler handler) {
+  Exchanges(
+      Guard guard,
+      GuardedSocket socket,
+      RequestRoom bodies,
+      ExportServer.Handler handler,
+      BooleanSupplier isDirect) {
+    this.isDirect = isDirect;
     this.bodies = bodies;
     this.guard = guard;
     this.socket = socket;
@@ -71,7 +79,7 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     boolean keepAlive = valid && chunked && HttpUtil.isKeepAlive(message);
     Consumer<ExportServer.Handler> answering =
         chosen -> {
-          var response = new HttpExport(guard, socket, request, chunked);
+          var response = new HttpExport(guard, socket, request, chunked, isDirect.getAsBoolean());
           if (!keepAlive) {
             response.closesConnection();
           }

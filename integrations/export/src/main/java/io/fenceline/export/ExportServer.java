@@ -24,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -49,6 +50,7 @@ public final class ExportServer implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Channel listener;
+  private final AtomicBoolean isDirect;
 
   /**
    * Answers a request, on a thread of its own. The response ends when it returns. If it throws
@@ -59,7 +61,8 @@ public final class ExportServer implements AutoCloseable {
     void handle(Request request, HttpExport response) throws Exception;
   }
 
-  private ExportServer(EventLoopGroup loops, Channel listener) {
+  private ExportServer(EventLoopGroup loops, Channel listener, AtomicBoolean isDirect) {
+    this.isDirect = isDirect;
     this.loops = loops;
     this.listener = listener;
   }
@@ -81,6 +84,16 @@ public final class ExportServer implements AutoCloseable {
       Guard guard, InetSocketAddress address, Supplier<SSLEngine> tls, Handler handler)
       throws IOException {
     return start(guard, address, tls, handler);
+  }
+
+  /**
+   * Says that no proxy is between this server and its readers, so that a response may be longer
+   * than 1 MiB. A proxy could deliver what it has taken after a revoke, and need not show itself,
+   * so one is assumed otherwise. See journal/bugs/newest-nginx-escapes-proxy-limit.md.
+   */
+  public ExportServer direct() {
+    isDirect.set(true);
+    return this;
   }
 
   public int port() {
@@ -105,6 +118,7 @@ public final class ExportServer implements AutoCloseable {
             EVENT_LOOPS,
             OwnThreads.of(new DefaultThreadFactory("fenceline-export")),
             EpollIoHandler.newFactory());
+    var isDirect = new AtomicBoolean();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -113,10 +127,10 @@ public final class ExportServer implements AutoCloseable {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS)
             .childOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS)
-            .childHandler(acceptor(guard, tls, handler))
+            .childHandler(acceptor(guard, tls, handler, isDirect))
             .bind(address)
             .awaitUninterruptibly();
-    var server = new ExportServer(loops, bound.channel());
+    var server = new ExportServer(loops, bound.channel(), isDirect);
     if (!bound.isSuccess()) {
       server.close();
       throw new IOException(
@@ -126,7 +140,7 @@ public final class ExportServer implements AutoCloseable {
   }
 
   private static ChannelInitializer<EpollSocketChannel> acceptor(
-      Guard guard, @Nullable Supplier<SSLEngine> tls, Handler handler) {
+      Guard guard, @Nullable Supplier<SSLEngine> tls, Handler handler, AtomicBoolean isDirect) {
     Semaphore room = new Semaphore(MAX_CONNECTIONS);
     return new ChannelInitializer<>() {
 
@@ -147,7 +161,9 @@ public final class ExportServer implements AutoCloseable {
             .pipeline()
             .addLast(new HttpServerCodec(), bodies, new HttpObjectAggregator(MAX_REQUEST_BYTES))
             .addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS))
-            .addLast(new Exchanges(guard, new GuardedSocket(guard, channel), bodies, handler));
+            .addLast(
+                new Exchanges(
+                    guard, new GuardedSocket(guard, channel), bodies, handler, isDirect::get));
       }
     };
   }

@@ -84,8 +84,9 @@ public final class HttpExport extends Export {
     }
   }
 
-  /** HTTP/1.0, which nginx speaks by default, has no chunks. */
-  HttpExport(Guard guard, GuardedSocket socket, Request request, boolean chunked) {
+  /** HTTP/1.0, which older versions of nginx speak by default, has no chunks. */
+  HttpExport(
+      Guard guard, GuardedSocket socket, Request request, boolean chunked, boolean isDirect) {
     super(guard);
     this.socket = socket;
     this.chunked = chunked;
@@ -95,7 +96,7 @@ public final class HttpExport extends Export {
     proxyLimit =
         new ProxyLimit(
             request.headers()::get,
-            !chunked,
+            isDirect,
             why -> LoggerFactory.getLogger(ExportServer.class).warn(why));
     leavesOutHeld = request.headers().get(LEAVE_OUT) != null;
   }

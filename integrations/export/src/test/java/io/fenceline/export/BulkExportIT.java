@@ -131,15 +131,16 @@ class BulkExportIT {
     cluster.revoke("p1", "later");
     try (var csv =
         ExportServer.onLoopback(
-            guard,
-            0,
-            (request, response) -> {
-              response
-                  .header("content-type", "text/csv")
-                  .closingLine(BulkExportIT::closingLine)
-                  .write(rows.get(0));
-              response.writeAll(rows.subList(1, 3));
-            })) {
+                guard,
+                0,
+                (request, response) -> {
+                  response
+                      .header("content-type", "text/csv")
+                      .closingLine(BulkExportIT::closingLine)
+                      .write(rows.get(0));
+                  response.writeAll(rows.subList(1, 3));
+                })
+            .direct()) {
       assertThat(get(csv).body()).isEqualTo("0 x\n2 x\n# left out: 1\n");
     }
   }
@@ -149,14 +150,17 @@ class BulkExportIT {
     var rows = Rows.grant(cluster, "uncounted", 3, 1);
     try (var server =
         ExportServer.onLoopback(
-            guard,
-            0,
-            (request, response) -> {
-              if (request.headers().get("accept-encoding") != null) {
-                response.header("content-encoding", "gzip");
-              }
-              response.header("content-type", request.headers().get("accept", "")).writeAll(rows);
-            })) {
+                guard,
+                0,
+                (request, response) -> {
+                  if (request.headers().get("accept-encoding") != null) {
+                    response.header("content-encoding", "gzip");
+                  }
+                  response
+                      .header("content-type", request.headers().get("accept", ""))
+                      .writeAll(rows);
+                })
+            .direct()) {
       for (var refused :
           List.of(
               get(server, "accept", "text/csv"),
@@ -194,14 +198,15 @@ class BulkExportIT {
 
   private static ExportServer serve(List<Ticketed<byte[]>> rows, String type) throws Exception {
     return ExportServer.onLoopback(
-        guard,
-        0,
-        (request, response) -> {
-          if (type.equals("text/csv")) {
-            response.closingLine(BulkExportIT::closingLine);
-          }
-          response.header("content-type", type).writeAll(rows);
-        });
+            guard,
+            0,
+            (request, response) -> {
+              if (type.equals("text/csv")) {
+                response.closingLine(BulkExportIT::closingLine);
+              }
+              response.header("content-type", type).writeAll(rows);
+            })
+        .direct();
   }
 
   private static HttpResponse<String> get(ExportServer server, String... headers) throws Exception {

@@ -59,7 +59,7 @@ class ExportIT {
     cluster = new TestCluster(directory, 1);
     host = cluster.addHost("host");
     guard = host.guard("exporter");
-    server = ExportServer.onLoopback(guard, 0, ExportIT::serveZeros);
+    server = ExportServer.onLoopback(guard, 0, ExportIT::serveZeros).direct();
   }
 
   @AfterAll
@@ -75,7 +75,7 @@ class ExportIT {
     var source = Ticketed.of(cluster.grant("whole", "labs"), data);
     ExportServer.Handler handler =
         (unused, response) -> response.transfer(source.map(ByteArrayInputStream::new));
-    try (var own = ExportServer.onLoopback(guard, 0, handler)) {
+    try (var own = ExportServer.onLoopback(guard, 0, handler).direct()) {
       HttpResponse<byte[]> response = get(own.port(), "/");
       assertThat(response.body()).isEqualTo(data);
       assertThat(response.headers().allValues("cache-control")).containsExactly("no-store");
@@ -93,7 +93,8 @@ class ExportIT {
     cluster.revoke("row777", "labs");
     try (var own =
         ExportServer.onLoopback(
-            guard, 0, (unused, response) -> response.closingLine(Long::toString).writeAll(rows))) {
+                guard, 0, (unused, response) -> response.closingLine(Long::toString).writeAll(rows))
+            .direct()) {
       assertThat(get(own.port(), "/").body()).hasSize(19_990 + 1).endsWith('1');
     }
   }
@@ -123,7 +124,7 @@ class ExportIT {
   void aCutOffResetsExportsAndRefusesNewOnesWithoutAKill() throws Exception {
     TestHost other = cluster.addHost("cut-off");
     Guard alone = other.guard("exporter");
-    try (var own = ExportServer.onLoopback(alone, 0, ExportIT::serveZeros)) {
+    try (var own = ExportServer.onLoopback(alone, 0, ExportIT::serveZeros).direct()) {
       assertNothingDrains(own.port(), "split", Integer.MAX_VALUE, other::cutOff);
       var refused = get(own.port(), "/" + cluster.grant("valid", "labs") + "/1");
       assertThat(refused.statusCode()).isEqualTo(503);
@@ -140,7 +141,7 @@ class ExportIT {
           Thread.sleep(1_500);
           serveZeros(request, response);
         };
-    try (var own = ExportServer.onLoopback(guard, 0, handler)) {
+    try (var own = ExportServer.onLoopback(guard, 0, handler).direct()) {
       assertNothingDrains(own.port(), "hesitant", Integer.MAX_VALUE, () -> Thread.sleep(1_500));
     }
   }
@@ -157,7 +158,7 @@ class ExportIT {
           unstuck.await();
           response.write(data);
         };
-    try (var own = ExportServer.onLoopback(guard, 0, handler);
+    try (var own = ExportServer.onLoopback(guard, 0, handler).direct();
         var reader = SlowReader.withRoomLeft(own.port(), "/")) {
       stuck.await();
       int held = reader.held();
@@ -181,7 +182,7 @@ class ExportIT {
     public static void main(String[] arguments) throws Exception {
       Guard own = Guard.open(GuardOptions.of(Path.of(arguments[0]), "frozen", "test", "tests"));
       own.awaitLease(Duration.ofMinutes(1));
-      ExportServer.onLoopback(own, Integer.parseInt(arguments[1]), ExportIT::serveZeros);
+      ExportServer.onLoopback(own, Integer.parseInt(arguments[1]), ExportIT::serveZeros).direct();
       System.out.println("serving");
     }
   }
@@ -236,7 +237,7 @@ class ExportIT {
     ExportServer.Handler goesOn =
         (unused, response) ->
             assertThatThrownBy(() -> response.transfer(document)).isInstanceOf(Refused.class);
-    try (var own = ExportServer.onLoopback(guard, 0, goesOn)) {
+    try (var own = ExportServer.onLoopback(guard, 0, goesOn).direct()) {
       assertThatIOException().isThrownBy(() -> get(own.port(), "/"));
     }
   }
@@ -250,10 +251,11 @@ class ExportIT {
             Ticketed.of(cluster.grant("small", "rows"), new byte[] {'#'}));
     try (var own =
             ExportServer.onLoopback(
-                guard,
-                0,
-                (unused, response) ->
-                    response.header("content-type", "application/x-ndjson").writeAll(rows));
+                    guard,
+                    0,
+                    (unused, response) ->
+                        response.header("content-type", "application/x-ndjson").writeAll(rows))
+                .direct();
         var reader = Gate.exempt();
         var socket = new Socket()) {
       socket.setReceiveBufferSize(65_536);

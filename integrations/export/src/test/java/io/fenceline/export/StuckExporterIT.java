@@ -144,14 +144,16 @@ class StuckExporterIT {
       Guard guard = Guard.open(GuardOptions.of(Path.of(arguments[0]), "stuck", "test", "tests"));
       guard.awaitLease(Duration.ofMinutes(1));
       ExportServer.onLoopback(
-          guard,
-          Integer.parseInt(arguments[1]),
-          (request, response) -> {
-            var zeros = Ticketed.of(Ticket.parse(request.path().substring(1)), new byte[65_536]);
-            while (true) {
-              response.write(zeros);
-            }
-          });
+              guard,
+              Integer.parseInt(arguments[1]),
+              (request, response) -> {
+                var zeros =
+                    Ticketed.of(Ticket.parse(request.path().substring(1)), new byte[65_536]);
+                while (true) {
+                  response.write(zeros);
+                }
+              })
+          .direct();
       System.out.println("serving");
       while (System.in.read() >= 0) {
         System.gc();

@@ -137,6 +137,16 @@ public final class SidecarCommand implements Callable<Integer> {
         description = "Also pass on writes, under the tickets in their Fenceline-Tickets header.")
     boolean passesWrites;
 
+    /**
+     * Allows long responses. It is off because a proxy in front could deliver megabytes after a
+     * revoke. Turn it on where readers connect to the sidecar itself. See
+     * journal/bugs/newest-nginx-escapes-proxy-limit.md.
+     */
+    @Option(
+        names = "--direct",
+        description = "No proxy is in front of the sidecar, so a response may be over 1 MiB.")
+    boolean isDirect;
+
     @ArgGroup(exclusive = false)
     @Nullable Tls tls;
 
@@ -226,7 +236,8 @@ public final class SidecarCommand implements Callable<Integer> {
                 users,
                 allowsSelfReported,
                 new FileExports(guard, exportDirectory, Handles.IDLE_TIMEOUT));
-        var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);
+        var apiServer =
+            apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api).direct();
         var proxyServer = proxy == null ? null : serve(guard, proxy)) {
       CountDownLatch stop = stopOnSignal(closed);
       announce("local API", apiServer);
@@ -241,6 +252,11 @@ public final class SidecarCommand implements Callable<Integer> {
   }
 
   private static ExportServer serve(Guard guard, Proxy proxy) throws IOException {
+    ExportServer server = listen(guard, proxy);
+    return proxy.isDirect ? server.direct() : server;
+  }
+
+  private static ExportServer listen(Guard guard, Proxy proxy) throws IOException {
     var plain = new GuardingProxy(guard, proxy.servicePort, proxy.searches, proxy.passesWrites);
     Issuer issuer = proxy.issuer;
     Relay relay =

@@ -70,6 +70,7 @@ class GatewayIT {
             "--name=gateway",
             "--owner=tests",
             "--service-port=" + behind,
+            "--direct",
             "--port=" + port,
             "--pass-writes",
             "--issuer=https://login",

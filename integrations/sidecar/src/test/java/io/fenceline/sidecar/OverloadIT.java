@@ -66,6 +66,7 @@ class OverloadIT {
                 "--name=records",
                 "--owner=tests",
                 "--service-port=" + service.getAddress().getPort(),
+                "--direct",
                 "--port=" + port,
                 "--pass-writes"));
     command.addAll(

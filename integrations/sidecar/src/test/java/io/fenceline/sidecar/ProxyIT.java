@@ -89,7 +89,7 @@ class ProxyIT {
     service.start();
     port = FreePorts.one();
     hostDirectory = cluster.addHost("host").directory();
-    sidecar = startSidecar("records", service.getAddress().getPort(), port, "--kind=service");
+    sidecar = startSidecar("records", service.getAddress().getPort(), port, "--direct");
   }
 
   private static Child startSidecar(String name, int servicePort, int own, String option)
@@ -272,14 +272,19 @@ class ProxyIT {
   @Test
   void aProxyThatIsNotKnownToBeBoundedGetsNoLargeDownload() throws Exception {
     int front = FreePorts.one();
+    int own = FreePorts.one();
     String server =
         "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
     String ticket = cluster.grant("proxied", "labs").toString();
-    try (Child nginx = startNginx(server.formatted(front, port), front)) {
+    try (Child plain =
+            startSidecar("plain", service.getAddress().getPort(), own, "--kind=service");
+        Child nginx = startNginx(server.formatted(front, own), front)) {
       serve(ticket, "x".repeat(PROXIED_BYTES));
       assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(PROXIED_BYTES);
       serve(ticket, "x".repeat(PROXIED_BYTES + 1));
       assertThat(send(front, "GET", "/", "").statusCode()).isEqualTo(421);
+      // Since 1.29.7, nothing tells a request of nginx's from this one.
+      assertThat(send(own, "GET", "/", "").body()).contains("--direct");
     }
     assertThat(get("x-forwarded-for", "192.0.2.1").body()).contains("Fenceline-Proxy: bounded");
     serve("per-line", (ticket + "\t" + "x".repeat(999) + "\n").repeat(2_000));

@@ -74,7 +74,8 @@ class PythonIT {
     servicePort = FreePorts.one();
     proxyPort = FreePorts.one();
     sidecar =
-        startSidecar("python", apiPort, "--service-port=" + servicePort, "--port=" + proxyPort);
+        startSidecar(
+            "python", apiPort, "--service-port=" + servicePort, "--port=" + proxyPort, "--direct");
   }
 
   @AfterAll

@@ -331,6 +331,7 @@ class SidecarIT {
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of("--host-dir=" + host.directory(), "--name=" + name, "--owner=tests"));
     arguments.add("--service-port=" + servicePort);
+    arguments.add("--direct");
     Child child =
         Child.java(
             directory.resolve(name + ".log"), SidecarCommand.class.getName(), arguments.toArray());

@@ -60,6 +60,7 @@ final class Exchange implements Work.Response {
   private final Work leftOver;
 
   private final TicketBudget budget;
+  private final boolean isDirect;
   private int charged;
   private boolean mayBuffer;
   private boolean lacksReader;
@@ -90,7 +91,8 @@ final class Exchange implements Work.Response {
     void run() throws IOException;
   }
 
-  Exchange(Guard guard, TicketBudget budget, Request request, Response response) {
+  Exchange(Guard guard, TicketBudget budget, boolean isDirect, Request request, Response response) {
+    this.isDirect = isDirect;
     this.budget = budget;
     this.guard = guard;
     this.request = request;
@@ -193,8 +195,7 @@ final class Exchange implements Work.Response {
       return;
     }
     if (proxyLimit == null) {
-      proxyLimit =
-          new ProxyLimit(this::headerAsSent, request.getProtocol().equals("HTTP/1.0"), LOG::warn);
+      proxyLimit = new ProxyLimit(this::headerAsSent, isDirect, LOG::warn);
     }
     try {
       proxyLimit.require(length);

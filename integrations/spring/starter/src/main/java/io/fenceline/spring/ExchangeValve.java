@@ -34,18 +34,20 @@ final class ExchangeValve extends ValveBase {
   private final TicketBudget budget = new TicketBudget();
   private final Guard guard;
   private final FencelineProperties.Gate gate;
+  private final boolean isDirect;
   private final Context application;
 
-  private ExchangeValve(Guard guard, FencelineProperties.Gate gate, Context application) {
+  private ExchangeValve(Guard guard, FencelineProperties properties, Context application) {
     super(true);
     this.guard = guard;
-    this.gate = gate;
+    gate = properties.gate();
+    isDirect = properties.web().direct();
     this.application = application;
   }
 
   /** Returns false if the server is not Tomcat. */
   static boolean install(
-      Guard guard, FencelineProperties.Gate gate, ServletContext servletContext) {
+      Guard guard, FencelineProperties properties, ServletContext servletContext) {
     if (!(servletContext.getAttribute(Globals.RESOURCES_ATTR) instanceof WebResourceRoot root)) {
       return false;
     }
@@ -55,7 +57,7 @@ final class ExchangeValve extends ValveBase {
       requireGuardable(connector);
     }
     // Inside the host's ErrorReportValve, which writes to the connector directly.
-    host.getPipeline().addValve(new ExchangeValve(guard, gate, root.getContext()));
+    host.getPipeline().addValve(new ExchangeValve(guard, properties, root.getContext()));
     return true;
   }
 
@@ -82,7 +84,7 @@ final class ExchangeValve extends ValveBase {
     }
     Progress progress = (Progress) request.getNote(NOTE);
     if (progress == null) {
-      progress = new Progress(new Exchange(guard, budget, request, response));
+      progress = new Progress(new Exchange(guard, budget, isDirect, request, response));
       request.setNote(NOTE, progress);
     }
     progress.dispatching = true;

@@ -64,9 +64,14 @@ public record FencelineProperties(
    * because a client could send it. Name one only behind a gateway that replaces it. See
    * journal/cutting.md.
    *
+   * <p>A proxy is assumed, because it could deliver megabytes after a revoke and need not show
+   * itself. Set {@code direct} where readers connect to the service itself. See
+   * journal/bugs/newest-nginx-escapes-proxy-limit.md.
+   *
    * @param readerHeader the request header in which a gateway puts the reader's tickets
+   * @param direct whether no proxy is in front, so that a guarded response may be over 1 MiB
    */
-  public record Web(@Nullable String readerHeader) {}
+  public record Web(@Nullable String readerHeader, boolean direct) {}
 
   /**
    * Settings for databases.

@@ -56,7 +56,7 @@ final class WebConfiguration {
         Guard guard, FencelineProperties properties, Environment environment) {
       return context -> {
         if (!ClassUtils.isPresent("org.apache.catalina.Engine", getClass().getClassLoader())
-            || !ExchangeValve.install(guard, properties.gate(), context)) {
+            || !ExchangeValve.install(guard, properties, context)) {
           throw new UnsafeWiringException(
               "the send queues of " + context.getServerInfo() + " cannot be held", "Use Tomcat.");
         }

@@ -50,16 +50,17 @@ final class DatabaseRoutes {
   /** The caller stands for a gateway, which has looked up the reading app's ticket. */
   ExportServer serveDownloads(int port) throws IOException {
     return ExportServer.onLoopback(
-        guard,
-        port,
-        (request, response) -> {
-          response.header("content-type", "application/x-ndjson");
-          notes.scan(
-              Ticket.parse(request.headers().get("Reader-Ticket", "")),
-              rows -> response.writeAll(Ticketed.mapAll(rows, row -> row.body.getBytes(UTF_8))),
-              "patient = ?",
-              request.path().substring("/download/".length()));
-        });
+            guard,
+            port,
+            (request, response) -> {
+              response.header("content-type", "application/x-ndjson");
+              notes.scan(
+                  Ticket.parse(request.headers().get("Reader-Ticket", "")),
+                  rows -> response.writeAll(Ticketed.mapAll(rows, row -> row.body.getBytes(UTF_8))),
+                  "patient = ?",
+                  request.path().substring("/download/".length()));
+            })
+        .direct();
   }
 
   private void put(Job job) throws Refused, SQLException {

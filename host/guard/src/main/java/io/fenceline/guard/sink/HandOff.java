@@ -41,7 +41,7 @@ public final class HandOff {
   private final @Nullable OpenEffect parent = OpenEffect.inProgress();
   private final Origin origin;
   private final boolean isFromUnit;
-  private final GiverLink link = new GiverLink(null);
+  private final GiverLink link = new GiverLink();
 
   private final Runnable atEnd;
 
@@ -54,7 +54,7 @@ public final class HandOff {
     tickets = permit.tickets();
     readers = permit.readers();
     Object giver = permit instanceof NestedPermit nested ? nested.owner() : null;
-    owner = giver instanceof TaskOwner answerable ? answerable.atHandOff() : giver;
+    owner = giver instanceof TaskOwner ? link.owner() : giver;
     atEnd = isAwaited ? TaskOwner.announceTask() : TaskOwner.UNAWAITED;
   }
 
@@ -104,7 +104,7 @@ public final class HandOff {
   private <T extends @Nullable Object, X extends Exception> T performAsEffect(
       @Nullable Object owner, Task<T, X> task) throws X {
     if (tickets.isEmpty()) {
-      return owner instanceof TaskOwner answerable && answerable.answersForEveryTask()
+      return owner instanceof TaskOwner answerable
           ? answerable.<T, X>runTask(tickets, task)
           : task.run();
     }
@@ -120,6 +120,7 @@ public final class HandOff {
               if (permit instanceof OpenEffect effect) {
                 effect.markReaders(readers);
                 effect.setOwner(owner);
+                GiverLink.addGivenTo(effect);
               }
               try (Permit.Scope inEffect = enterOwnerIf(isFromUnit, owner)) {
                 return task.run();
@@ -134,7 +135,8 @@ public final class HandOff {
             });
       } catch (Refused refused) {
         // A thread that is inside an effect must not wait, as that effect's deadline is near too.
-        boolean mayWait = !started.get() && Permit.current() == null && !isParentStuck();
+        boolean isAlone = Permit.current() == null && !GiverLink.isThreadBorrowed();
+        boolean mayWait = !started.get() && isAlone && !isParentStuck();
         if (!mayWait
             || refused.reason() == Refused.Reason.REVOKED
             || isKeptBy(owner, refused)
@@ -155,7 +157,7 @@ public final class HandOff {
    */
   private Permit.Scope enterOwnerIf(boolean isTime, @Nullable Object owner) {
     return isTime && owner instanceof TaskOwner answerable
-        ? answerable.enterTask(tickets)
+        ? answerable.enterTask(tickets, true)
         : () -> {};
   }
 

@@ -4,6 +4,9 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.Fetched;
+import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.OpenGuards;
@@ -39,6 +42,44 @@ public final class Integration {
   /** The tickets that an effect was begun with, without those of the permits around it. */
   public static List<Ticket> namedTickets(Permit effect) {
     return effect instanceof NestedPermit nested ? nested.namedTickets() : effect.tickets();
+  }
+
+  /** As {@link NestedPermit#firmTickets}, which are none for no permit. */
+  public static List<Ticket> firmTickets(@Nullable Permit permit) {
+    return permit instanceof NestedPermit nested ? nested.firmTickets() : List.of();
+  }
+
+  /** Those of the effects that have begun inside this one, or inside its tasks. */
+  public static List<Ticket> fetchedInside(Permit effect) {
+    return effect instanceof NestedPermit nested ? nested.fetchedTickets() : List.of();
+  }
+
+  /** Whether another effect is open around this one, or waits for its task. */
+  public static boolean isInsideEffect(Permit effect) {
+    return !Origin.entered().isEmpty()
+        || (effect instanceof NestedPermit nested && nested.enclosing() instanceof OpenEffect);
+  }
+
+  /** Says that the effects around this one may be given its data. */
+  public static void passOutward(Permit effect) {
+    if (effect instanceof NestedPermit nested) {
+      Fetched.passOutward(nested);
+    }
+  }
+
+  /** Has the unit's outputs need these tickets too, outside the effects that begin inside it. */
+  public static void addFetched(UnitOfWork unit, Collection<Ticket> tickets) {
+    unit.fetched().add(tickets);
+  }
+
+  /** As {@link #addFetched}, for all that the other has now and later. */
+  public static void follow(UnitOfWork unit, UnitOfWork other) {
+    unit.fetched().follow(other);
+  }
+
+  /** Whether this thread's task has taken it from other work. */
+  public static boolean isThreadBorrowed() {
+    return GiverLink.isThreadBorrowed();
   }
 
   /** Keeps an abort from interrupting this thread until the scope is closed. */

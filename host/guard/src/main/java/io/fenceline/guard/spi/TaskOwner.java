@@ -22,13 +22,35 @@ public interface TaskOwner {
   /** The owner of a task that this thread hands off now. It keeps what holds for the giver. */
   TaskOwner atHandOff();
 
-  /** The giver of a task that this thread hands off now. */
-  TaskGiver giver();
+  /** The same object for all tasks of one work, which it does not keep alive. */
+  Object workIdentity();
+
+  /** All that the giver depends on by now. */
+  List<Ticket> tickets();
+
+  /** The task is about to be given a value that may hold data of these tickets. */
+  void mayBeGiven(List<Ticket> tickets);
+
+  /** Whether this thread is the giver's own, or is in no work and under no permit. */
+  boolean hasThread();
+
+  /** Whether this thread is in work that reports to the same one as the giver. */
+  boolean hasThreadInWhole();
+
+  /**
+   * Takes this thread out of its work, until the scope is closed.
+   *
+   * @param isGivenValue whether the task has an argument that may be that work's data
+   */
+  Permit.Scope takeThread(boolean isGivenValue);
+
+  /** As {@link #enterTask}, for a library's stage, which always runs and is never an effect. */
+  Permit.Scope enterStage(Permit addedUnder);
 
   /** The owner of a recurring task's runs after the first, and of the tasks that those give. */
   TaskOwner ofRepeats();
 
-  /** Whether it must hear of a task's refusal even if the task is no effect. */
+  /** Whether its job runs again if any task of it is refused. */
   boolean answersForEveryTask();
 
   /** A task did not run or may be half done, even if it caught the refusal. Any thread calls it. */
@@ -65,13 +87,13 @@ public interface TaskOwner {
   default void callingService() {}
 
   /** Called on a task's thread, for as long as it runs under these tickets. */
-  Permit.Scope enterTask(List<Ticket> tickets);
+  Permit.Scope enterTask(List<Ticket> tickets, boolean isEffect);
 
   /** Runs a task that is no effect as part of the owner's work. */
   default <T extends @Nullable Object, X extends Exception> T runTask(
       List<Ticket> tickets, Task<T, X> task) throws X {
     Runnable atEnd = taskGiven();
-    try (Permit.Scope work = enterTask(tickets)) {
+    try (Permit.Scope work = enterTask(tickets, false)) {
       return task.run();
     } catch (Exception failure) {
       taskFailed(failure);

@@ -36,9 +36,9 @@ record AsyncMethods(Supplier<Guard> guard) {
   }
 
   private static @Nullable Object leave(MethodInvocation call) throws Throwable {
-    Work work = Submitter.ofThisThread();
+    Work work = Work.orNull();
     if (work != null) {
-      var caller = new Caller(work, Permit.current(), Submitter.limitOnThisThread());
+      var caller = new Caller(work, Permit.current(), Giver.limitOnThisThread());
       ((ProxyMethodInvocation) call).setUserAttribute(CALLER, caller);
     }
     return call.proceed();

@@ -26,7 +26,6 @@ record BareEffects(Reads reads) implements Runnable {
   public void run() {
     Work here = Work.orNull();
     if ((here == null || here.isStandaloneTransaction())
-        && Submitter.behindThisThread() == null
         && !reads.isStartingThread()
         && !OWN_PACKAGES.matcher(caller().getPackageName()).matches()
         && Observing.refusesAloud(WHY, LogFactory.getLog(BareEffects.class)::warn)) {

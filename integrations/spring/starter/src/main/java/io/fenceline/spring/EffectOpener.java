@@ -12,7 +12,7 @@ final class EffectOpener {
   private static final Pattern BETWEEN =
       Pattern.compile(
           "java\\..*|io\\.fenceline\\.(guard(\\.internal\\.core)?\\.[^.]+"
-              + "|spring\\.(EffectOpener|Holdings|Submitter|Work))");
+              + "|spring\\.(EffectOpener|Holdings|Work))");
 
   /** The packages that hand data to the application are not among them. */
   private static final Pattern OUTPUT =

@@ -159,7 +159,7 @@ final class Exchange implements Work.Response {
 
   /** Other work, such as a listener's, gives the response data, for which it needs a reader. */
   private void givenBy(Work other) {
-    if (!other.outermost().equals(work)
+    if (!other.served().equals(work)
         && work.principal().kind() == Kind.UNKNOWN_READER
         && !other.holdings().hasNamedReader()) {
       lacksReader = lacksReader || !other.tickets().isEmpty();

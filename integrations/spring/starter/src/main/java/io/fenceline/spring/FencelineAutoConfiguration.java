@@ -88,7 +88,7 @@ public final class FencelineAutoConfiguration {
   static TaskWork fencelineTaskWork(
       ConfigurableListableBeanFactory beans, Environment environment) {
     nameApplicationsCode(beans, Binder.get(environment));
-    return new TaskWork(later(beans, Guard.class));
+    return new TaskWork(later(beans, Guard.class), later(beans, Reads.class));
   }
 
   /** So that a request's tickets also follow its tasks to executors that are no beans. */

@@ -6,6 +6,7 @@ import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Integration;
 import io.fenceline.spring.Principal.Kind;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,28 +51,10 @@ final class Holdings {
 
   private final Map<Set<Ticket>, Set<Set<Ticket>>> updated = new ConcurrentHashMap<>();
 
-  /**
-   * A task that is no work, and that may use the result of this one.
-   *
-   * @param giver those of its giver, if this work does not report to them
-   */
-  private record Waiter(UnitOfWork unit, @Nullable Holdings giver) {
-    /** Its rows would take a ticket for their own if its giver knew no source of that. */
-    void add(List<Ticket> tickets) {
-      if (giver != null && !unit.hasAll(tickets)) {
-        giver.mayBeGiven(tickets);
-      }
-      unit.add(tickets);
-      unit.givers().forEach(further -> further.add(tickets));
-    }
+  /** The running tasks between it and the outer work, which may be waiting for its result. */
+  private volatile List<Holdings> waiters = List.of();
 
-    void addReaders(List<Ticket> readers) {
-      unit.addReaders(readers);
-      unit.givers().forEach(further -> further.addReaders(readers));
-    }
-  }
-
-  private volatile @Nullable Waiter waiter;
+  private volatile boolean hasEnded;
 
   private volatile Principal principal;
   private volatile boolean namedReader;
@@ -117,10 +101,6 @@ final class Holdings {
 
   /** The earlier principal's tickets stay. */
   void actFor(Principal next) {
-    Waiter other = waiter;
-    if (other != null) {
-      other.addReaders(next.readers());
-    }
     depend(next.tickets());
     if (unit != null && !next.readers().isEmpty()) {
       unit.addReaders(next.readers());
@@ -132,11 +112,29 @@ final class Holdings {
   void takeAfter(Holdings submitter) {
     readable = reportsBack ? submitter.readable : null;
     actFor(submitter.principal);
+    Holdings whole = outer;
+    while (whole != null && whole.unit == null) {
+      whole = whole.outer;
+    }
+    if (reportsBack && unit != null && whole != null && whole.unit != null) {
+      // It may be given what its giver or another task reads later.
+      Integration.follow(unit, whole.unit);
+    }
+    if (reportsBack) {
+      waiters =
+          Stream.concat(submitter.waiters.stream(), Stream.of(submitter))
+              .filter(each -> !each.hasEnded && !each.equals(outer))
+              .toList();
+    }
   }
 
-  /** Has that unit's outputs checked under all that it goes on to read. */
-  void showIn(UnitOfWork other, @Nullable Holdings itsGiver) {
-    waiter = new Waiter(other, itsGiver);
+  /** For a task that was given under that permit. */
+  void startUnder(Permit permit) {
+    boolean hasGiversSources = outer != null && permit instanceof UnitOfWork;
+    depend(hasGiversSources ? Integration.firmTickets(permit) : permit.tickets());
+    if (hasGiversSources && !reportsBack && unit != null) {
+      Integration.addFetched(unit, permit.tickets());
+    }
   }
 
   void addReader(List<Ticket> reader) {
@@ -161,7 +159,7 @@ final class Holdings {
     requireReadable(row);
     Set<Ticket> source = Set.copyOf(row);
     report(each -> {
-      each.show(row);
+      each.showRead(row);
       each.sources.addRead(source, row);
     });
     mayHaveReached(row);
@@ -183,15 +181,9 @@ final class Holdings {
   /** The same for a value that other work hands it. No limit of its own may fail that work. */
   void mayBeGiven(List<Ticket> tickets) {
     report(each -> {
-      each.show(tickets);
+      each.showRead(tickets);
       each.sources.addGuess(tickets);
     });
-  }
-
-  /** All that it has read so far was another's, so no later row can inherit from that. */
-  void doubtSources() {
-    Set<Set<Ticket>> others = sources.ofRowsAndEffects();
-    report(each -> each.sources.turnIntoGuesses(others));
   }
 
   /** Notes data that may have been seen, so that a response is held to its tickets. */
@@ -223,7 +215,7 @@ final class Holdings {
     if (mayBeGuest && origin != null && !origin.equals(originAtStart) && openGuest() == null) {
       guest = effect;
     }
-    List<Ticket> tickets = effect.tickets();
+    List<Ticket> tickets = Integration.firmTickets(effect);
     List<Ticket> named = Integration.namedTickets(effect);
     List<Ticket> readers = principal.readers().stream().filter(named::contains).toList();
     List<Ticket> askers = readers.isEmpty() || EffectOpener.isOutput() ? readers : List.of();
@@ -232,6 +224,21 @@ final class Holdings {
       each.sources.addAskers(askers);
       each.sources.addEffect(tickets, ofData);
     });
+    if (!isCovered(effect, named) && !EffectOpener.isOutput()) {
+      Integration.passOutward(effect);
+      report(each -> {
+        if (each.unit != null) {
+          Integration.addFetched(each.unit, named);
+        }
+      });
+    }
+  }
+
+  /** Whether the effect only repeats its work's tickets, as most of Fenceline's outputs do. */
+  private boolean isCovered(Permit effect, List<Ticket> named) {
+    return unit == null
+        ? outer != null && outer.isCovered(effect, named)
+        : unit.hasAll(named) && !Integration.isInsideEffect(effect);
   }
 
   /** Notes a call to another service, whose answer may be meant for its readers. */
@@ -350,13 +357,26 @@ final class Holdings {
   /** The tickets of one such row or effect, from which data that it stores may come, or null. */
   @Nullable Set<Ticket> findSource(Predicate<Set<Ticket>> wanted) {
     // Inside guard.run the effects that came before it are over, and its own tickets are known.
-    Set<Ticket> found = sources.find(wanted, !Work.isInEffect());
+    Permit permit = Permit.current();
+    Predicate<Set<Ticket>> counts = effect -> true;
+    if (permit != null && Work.isInEffect()) {
+      List<Ticket> inner = Integration.fetchedInside(permit);
+      counts = effect -> !Collections.disjoint(effect, inner);
+    }
+    Set<Ticket> found = sources.find(wanted, counts);
     return found != null || outer == null ? found : outer.findSource(wanted);
   }
 
   /** Whether it holds a value that may have come under any of some such tickets. */
   boolean hasGuess(Predicate<Set<Ticket>> wanted) {
     return sources.hasGuess(wanted) || (outer != null && outer.hasGuess(wanted));
+  }
+
+  void end() {
+    hasEnded = true;
+    // A relay of tasks must not keep all the earlier ones alive.
+    waiters = waiters.stream().filter(each -> !each.hasEnded).toList();
+    assertInvariants();
   }
 
   /**
@@ -380,7 +400,7 @@ final class Holdings {
     }
   }
 
-  static Set<Ticket> narrowed(@Nullable Set<Ticket> allowed, Collection<Ticket> limit) {
+  private static Set<Ticket> narrowed(@Nullable Set<Ticket> allowed, Collection<Ticket> limit) {
     Set<Ticket> both = new HashSet<>(limit);
     if (allowed != null) {
       both.retainAll(allowed);
@@ -393,13 +413,14 @@ final class Holdings {
     return task == null || task.remaining().isZero() ? null : task;
   }
 
+  private void showRead(List<Ticket> tickets) {
+    show(tickets);
+    waiters.forEach(waiter -> waiter.show(tickets));
+  }
+
   private void show(List<Ticket> tickets) {
     if (unit != null) {
       unit.add(tickets);
-    }
-    Waiter other = waiter;
-    if (other != null) {
-      other.add(tickets);
     }
   }
 

@@ -4,7 +4,6 @@ import static io.fenceline.spring.Work.union;
 import static java.util.stream.Collectors.toSet;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.spi.Integration;
 import io.fenceline.guard.spi.Observing;
@@ -12,7 +11,6 @@ import io.fenceline.jdbc.TicketScope.Addition;
 import io.fenceline.spring.Principal.Kind;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,11 +34,6 @@ final class Inheritance {
   private final Principal principal;
 
   private final @Nullable Work work = Work.orNull();
-
-  /** A task that is no work has only tickets. Its giver knows which data they came with. */
-  private final @Nullable Work giver = Submitter.behindThisThread();
-
-  private @Nullable Set<Ticket> ofPermit;
 
   /** Looks at this thread's work as it is now. */
   Inheritance() {
@@ -127,7 +120,7 @@ final class Inheritance {
     if (principal.input().containsAll(data)) {
       return principal.input();
     }
-    boolean hasRead = findOwnSource(withoutReaders(principal.input()), any -> true) != null;
+    boolean hasRead = findSource(withoutReaders(principal.input()), any -> true) != null;
     return !hasRead && Work.isInEffect() ? data : null;
   }
 
@@ -161,9 +154,11 @@ final class Inheritance {
    * @param own sources that have no other tickets than these are passed over
    */
   private @Nullable List<Ticket> inherit(List<Ticket> has, List<Ticket> own) {
-    if (principal.kind() == Kind.BATCH || Visit.isMixedHere()) {
+    if (principal.kind() == Kind.BATCH) {
       return null;
     }
+    // They are taken before the sources, since the work's tasks may still add to both.
+    List<Ticket> ofPermit = Integration.firmTickets(Permit.current());
     List<Ticket> known = union(has, withoutReaders(principal.input()));
     Set<Ticket> covered = Set.copyOf(known);
     Set<Ticket> source = findSource(own, each -> !covered.containsAll(each));
@@ -176,39 +171,21 @@ final class Inheritance {
       known = union(known, source);
     }
     Set<Ticket> all = Set.copyOf(union(known, own));
-    if (hasGuess(guess -> !all.containsAll(guess))) {
+    if (work != null && work.holdings().hasGuess(guess -> !all.containsAll(guess))) {
       return null;
     }
-    List<Ticket> found = union(known, withoutReaders(ofPermit()));
+    List<Ticket> found = union(known, withoutReaders(ofPermit));
     return isBeyondItsEffect(found, union(has, own)) ? null : found;
   }
 
-  /** A task that is no work has no job, so an effect's data has just the tickets that it names. */
+  /** A plain task may serve other patients, so an effect's data has just the tickets it names. */
   private boolean isBeyondItsEffect(List<Ticket> found, List<Ticket> own) {
     Permit effect = Permit.current();
-    return giver != null
-        && (work == null || work.isStandaloneTransaction())
+    return work != null
+        && work.isPlainTask()
         && effect != null
         && Work.isInEffect()
         && !Set.copyOf(union(own, Integration.namedTickets(effect))).containsAll(found);
-  }
-
-  /** They are taken once and before the giver is asked, since its tasks may still add to both. */
-  private Set<Ticket> ofPermit() {
-    if (ofPermit == null) {
-      ofPermit = new LinkedHashSet<>(Tickets.withCurrent(List.of()));
-    }
-    return ofPermit;
-  }
-
-  private Predicate<Set<Ticket>> ifOnThisThread(Predicate<Set<Ticket>> wanted) {
-    Set<Ticket> here = ofPermit();
-    return each -> here.containsAll(each) && wanted.test(each);
-  }
-
-  private boolean hasGuess(Predicate<Set<Ticket>> wanted) {
-    return (work != null && work.holdings().hasGuess(wanted))
-        || (giver != null && giver.holdings().hasGuess(ifOnThisThread(wanted)));
   }
 
   private Set<Ticket> withJobs(Set<Ticket> source) {
@@ -222,15 +199,6 @@ final class Inheritance {
 
   /** The tickets of a row or an effect that the data may come from, besides these. */
   private @Nullable Set<Ticket> findSource(List<Ticket> own, Predicate<Set<Ticket>> wanted) {
-    Set<Ticket> found = findOwnSource(own, wanted);
-    return found != null || giver == null
-        ? found
-        : giver
-            .holdings()
-            .findSource(ifOnThisThread(each -> !own.containsAll(each) && wanted.test(each)));
-  }
-
-  private @Nullable Set<Ticket> findOwnSource(List<Ticket> own, Predicate<Set<Ticket>> wanted) {
     return work == null
         ? null
         : work.holdings().findSource(each -> !own.containsAll(each) && wanted.test(each));

@@ -98,7 +98,7 @@ final class Reads implements AutoCloseable {
     }
     for (Work each : new Work[] {work, holder}) {
       if (each != null && !guessed.isEmpty()) {
-        Visit.mayHaveRead(each, guessed);
+        each.holdings().mayHaveRead(guessed);
       }
       if (each != null && !origin.askers().isEmpty()) {
         each.foundAnswerFor(origin.askers());

@@ -140,7 +140,7 @@ final class SessionChecks extends HttpServletRequestWrapper {
     } catch (Refused refused) {
       throw refused.unchecked();
     }
-    Visit.mayHaveRead(work, ofData);
+    work.holdings().mayHaveRead(ofData);
     work.foundAnswerFor(askers);
   }
 }

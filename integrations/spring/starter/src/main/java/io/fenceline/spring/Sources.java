@@ -55,18 +55,6 @@ final class Sources {
     addOther(tickets);
   }
 
-  synchronized Set<Set<Ticket>> ofRowsAndEffects() {
-    Set<Set<Ticket>> all = new HashSet<>(rows.keySet());
-    all.addAll(effects.keySet());
-    return all;
-  }
-
-  synchronized void turnIntoGuesses(Set<Set<Ticket>> sources) {
-    rows.keySet().removeAll(sources);
-    effects.keySet().removeAll(sources);
-    sources.forEach(source -> guesses.put(source, misses));
-  }
-
   /** An effect's tickets include those of the work, so only new ones make it a source. */
   synchronized void addEffect(List<Ticket> tickets, List<Ticket> named) {
     namedByEffects.addAll(named);
@@ -157,9 +145,9 @@ final class Sources {
     return stored.containsKey(ticket);
   }
 
-  synchronized @Nullable Set<Ticket> find(Predicate<Set<Ticket>> wanted, boolean withEffects) {
-    return Stream.concat(
-            rows.keySet().stream(), withEffects ? effects.keySet().stream() : Stream.empty())
+  synchronized @Nullable Set<Ticket> find(
+      Predicate<Set<Ticket>> wanted, Predicate<Set<Ticket>> effectCounts) {
+    return Stream.concat(rows.keySet().stream(), effects.keySet().stream().filter(effectCounts))
         .filter(wanted)
         .findAny()
         .orElse(null);

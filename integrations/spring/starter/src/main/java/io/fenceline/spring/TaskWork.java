@@ -28,9 +28,11 @@ final class TaskWork implements BeanPostProcessor {
       "com.google.common.util.concurrent.SequentialExecutor$QueueWorker";
 
   private final Supplier<Guard> guard;
+  private final Supplier<Reads> reads;
 
-  TaskWork(Supplier<Guard> guard) {
+  TaskWork(Supplier<Guard> guard, Supplier<Reads> reads) {
     this.guard = guard;
+    this.reads = reads;
   }
 
   @Override
@@ -77,7 +79,8 @@ final class TaskWork implements BeanPostProcessor {
     }
     Work submitter = Work.orNull();
     Permit permit = Permit.current();
-    Runnable held = Work.isInEffect() ? HandOff.runnable(task) : task;
+    boolean isEffect = Work.isInEffect();
+    Runnable held = isEffect ? HandOff.runnable(task) : task;
     arguments[0] =
         (Runnable)
             () -> {
@@ -85,8 +88,11 @@ final class TaskWork implements BeanPostProcessor {
               if (decorated != null) {
                 decorated.becomeTimer();
               }
-              try (Permit.Scope work =
-                  Work.ofTask(guard.get(), submitter, permit, false).enterUntilEnd()) {
+              Work run = Work.ofTask(guard.get(), submitter, permit, false);
+              if (isEffect) {
+                run.becomeRecurringEffect();
+              }
+              try (Permit.Scope work = run.enterUntilEnd()) {
                 held.run();
               }
             };
@@ -99,7 +105,7 @@ final class TaskWork implements BeanPostProcessor {
     return task -> {
       Runnable decorated = own instanceof TaskDecorator decorator ? decorator.decorate(task) : task;
       return task.getClass().getName().equals(SHARED_WORKER)
-          ? Submitter.forEveryone(decorated)
+          ? decorated
           : carry(decorated, mayBeRefused() && Futures.isOrWraps(task));
     };
   }
@@ -111,7 +117,11 @@ final class TaskWork implements BeanPostProcessor {
   }
 
   private Runnable carry(Runnable task, boolean isFuture) {
-    Work current = Submitter.ofThisThread();
+    Work current = Work.orNull();
+    if (current == null && Permit.current() == null && !reads.get().isStartingThread()) {
+      // This thread may run a task that nobody follows, whose work would never hear of a read.
+      return task;
+    }
     // Spring schedules a trigger's next run from inside the last.
     boolean isTimer = current != null && current.isTimer();
     Work submitter = isTimer ? null : current;
@@ -119,15 +129,11 @@ final class TaskWork implements BeanPostProcessor {
     // The guard has dealt with the code inside a future, which a refusal must complete.
     Runnable held = Work.isInEffect() && !isFuture ? HandOff.runnable(task) : task;
     Runnable atEnd = submitter == null ? TaskOwner.UNAWAITED : submitter.taskGiven();
-    var limit = submitter == null ? null : Submitter.limitOnThisThread();
-    Visit visit = Visit.current();
+    var limit = submitter == null ? null : Giver.limitOnThisThread();
     Runnable once =
         () -> {
-          try (Permit.Scope shared = Visit.enter(visit);
-              Permit.Scope work =
-                  Work.ofTask(guard.get(), submitter, permit, true)
-                      .limitedTo(limit)
-                      .enterUntilEnd()) {
+          try (Permit.Scope work =
+              Work.ofTask(guard.get(), submitter, permit, true).limitedTo(limit).enterUntilEnd()) {
             held.run();
           } catch (RuntimeException failure) {
             if (submitter != null) {

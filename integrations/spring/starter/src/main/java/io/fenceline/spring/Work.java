@@ -7,7 +7,6 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Counts;
-import io.fenceline.guard.spi.TaskGiver;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
@@ -86,9 +85,6 @@ public final class Work {
   private volatile @Nullable Consumer<Refused> onSpoiled;
   private volatile @Nullable Response response;
 
-  /** For a transaction in a task that is no work, the work that gave that task. */
-  private volatile @Nullable Work behind;
-
   private enum Role {
     /** Begun by the application. */
     PART,
@@ -99,103 +95,10 @@ public final class Work {
     TIMER,
     /** One of those runs. */
     RECURRING,
+    RECURRING_EFFECT,
+    /** A task on a thread that is not Spring's, and that may serve other patients too. */
+    PLAIN_TASK,
     OTHER
-  }
-
-  /**
-   * Stands for it in the guard.
-   *
-   * @param limit all that a task's giver could read at the hand-off, or null
-   * @param recurs whether the task is, or comes from, a later run on a JDK scheduler
-   */
-  private record Owner(Work work, @Nullable Set<Ticket> limit, boolean recurs)
-      implements TaskOwner {
-    @Override
-    public TaskOwner atHandOff() {
-      Work giver = CURRENT.get();
-      return giver == null ? this : new Owner(work, giver.holdings.readableNow(), recurs);
-    }
-
-    @Override
-    public TaskGiver giver() {
-      Work here = CURRENT.get();
-      Work giver = here != null && here.isWithin(work) ? here : work;
-      return new Submitter(work.guard, work, giver, giver.holdings.readableNow());
-    }
-
-    @Override
-    public TaskOwner ofRepeats() {
-      return new Owner(work, limit, true);
-    }
-
-    @Override
-    public boolean answersForEveryTask() {
-      return work.isForListener();
-    }
-
-    @Override
-    public void taskRefused(Refused why) {
-      if (work.isForListener() && !recurs) {
-        work.refused(why);
-      }
-    }
-
-    @Override
-    public void taskNeverStarted() {
-      if (!recurs && work.isPartOfJob() && work.outermost().spoiledBy != null) {
-        work.outermost().tasks.refuseFutures();
-      }
-    }
-
-    @Override
-    public void futureMade(Runnable future) {
-      if (!recurs && work.isPartOfJob()) {
-        work.outermost().tasks.addFuture(future);
-      }
-    }
-
-    @Override
-    public void taskFailed(Exception failure) {
-      TaskOwner.super.taskFailed(failure);
-      if (!recurs) {
-        work.failed(failure);
-      }
-    }
-
-    @Override
-    public void dataHandedOver(List<Ticket> tickets) {
-      Work user = CURRENT.get();
-      if (user != null) {
-        user.holdings.addHandedOver(tickets);
-      }
-    }
-
-    @Override
-    public void callingService() {
-      Work caller = CURRENT.get();
-      if (caller != null) {
-        caller.holdings.addOwnAskers();
-      }
-    }
-
-    @Override
-    public Runnable taskGiven() {
-      return recurs ? UNAWAITED : work.taskGiven();
-    }
-
-    /** A task on any thread is work of its own, and part of its giver's. */
-    @Override
-    public Permit.Scope enterTask(List<Ticket> tickets) {
-      if (!recurs) {
-        work.requireWanted();
-      }
-      Work here = CURRENT.get();
-      Work task =
-          ofTask(work.guard, here != null && here.isWithin(work) ? here : work, null, true, recurs);
-      task.holdings.depend(tickets);
-      task.nameByEffect();
-      return task.limitedTo(limit).enterUntilEnd();
-    }
   }
 
   /** What a request's response has to know of the works inside it. */
@@ -222,7 +125,7 @@ public final class Work {
     recurs = outer != null && outer.recurs;
 
     if (unit != null) {
-      unit.setOwner(new Owner(this, null, recurs));
+      unit.setOwner(new Giver(this, recurs));
     }
   }
 
@@ -238,10 +141,10 @@ public final class Work {
     }
     Work work =
         new Work(guard, CURRENT.get(), false, true, Principal.carried(Kind.JOB, Permit.current()));
-    if (work.principal().kind() == Kind.UNKNOWN_THREAD || isInEffect()) {
+    work.role = Role.PART;
+    if (work.principal().kind() == Kind.UNKNOWN_THREAD || isInEffect() || work.isJobOfThread()) {
       work.nameByEffect();
     }
-    work.role = Role.PART;
     if (work.outer != null && work.outer.isStandaloneTransaction()) {
       work.holdings.showOuterReads();
     }
@@ -299,6 +202,10 @@ public final class Work {
     return holdings.tickets();
   }
 
+  Guard guard() {
+    return guard;
+  }
+
   Holdings holdings() {
     return holdings;
   }
@@ -323,14 +230,12 @@ public final class Work {
 
   /** The work that handed this thread its effect, or null. */
   static @Nullable Work behindEffect() {
-    return TaskOwner.of(Permit.current()) instanceof Owner owner ? owner.work() : null;
+    return TaskOwner.of(Permit.current()) instanceof Giver giver ? giver.whole() : null;
   }
 
   /** Advice that makes a call with no work and no permit, for an object that serves everyone. */
   static @Nullable Object proceedOutside(MethodInvocation call) throws Throwable {
     try (Permit.Scope noWork = unheard();
-        Permit.Scope noGiver = TaskGiver.leave();
-        Permit.Scope noVisit = Visit.enter(null);
         Permit.Scope noPermit = Permit.outside()) {
       return call.proceed();
     }
@@ -346,7 +251,7 @@ public final class Work {
   /** Stands for this thread's outermost work. */
   static Object identityOfOutermost() {
     Work work = CURRENT.get();
-    return work == null ? NO_WORK : work.outermost().identity;
+    return work == null ? NO_WORK : work.served().identity;
   }
 
   /**
@@ -359,7 +264,7 @@ public final class Work {
     return ofTask(guard, submitter, permit, reportsBack, submitter != null && submitter.recurs);
   }
 
-  private static Work ofTask(
+  static Work ofTask(
       Guard guard,
       @Nullable Work submitter,
       @Nullable Permit permit,
@@ -372,19 +277,11 @@ public final class Work {
       work.holdings.takeAfter(submitter.holdings);
     }
     if (reportsBack && giver != null && giver.unit != null && work.unit != null) {
-      work.unit.setOwner(new Owner(giver, null, recurs));
+      work.unit.setOwner(new Giver(giver, recurs));
     }
     work.role = reportsBack ? Role.OTHER : Role.RECURRING;
-    if (reportsBack && giver != null && permit instanceof UnitOfWork bare && bare.owner() == null) {
-      Work behind = giver.outermost().behind;
-      if (!giver.isStandaloneTransaction()) {
-        work.holdings.showIn(bare, null);
-      } else if (behind != null) {
-        work.holdings.showIn(bare, behind.holdings);
-      }
-    }
     if (permit != null) {
-      work.holdings.depend(permit.tickets());
+      work.holdings.startUnder(permit);
       if (!(permit instanceof UnitOfWork)) {
         work.nameByEffect();
         if (reportsBack && (submitter == null || submitter.isStandaloneTransaction())) {
@@ -402,12 +299,7 @@ public final class Work {
    */
   static Work ofTransaction(Guard guard, boolean mayRead) {
     Kind kind = mayRead ? Kind.JOB : Kind.UNKNOWN_THREAD;
-    var work =
-        new Work(guard, CURRENT.get(), true, false, Principal.carried(kind, Permit.current()));
-    if (work.outer == null) {
-      work.behind = Submitter.behindThisThread();
-    }
-    return work;
+    return new Work(guard, CURRENT.get(), true, false, Principal.carried(kind, Permit.current()));
   }
 
   /** Makes it this thread's work for a while. */
@@ -445,7 +337,7 @@ public final class Work {
     if (now.kind() == Kind.READER && !now.readers().isEmpty()) {
       check(now.readers());
     }
-    Visit.read(this, row);
+    holdings.addRead(row);
   }
 
   /**
@@ -568,18 +460,24 @@ public final class Work {
     return isPartOfJob() ? outermost().tasks.add() : TaskOwner.UNAWAITED;
   }
 
-  private boolean isPartOfJob() {
+  boolean isPartOfJob() {
     return isForListener() && !recurs && !isInRecurringTask();
   }
 
   /** Refuses a task that has yet to start, if its job is to be delivered again. */
-  private void requireWanted() {
+  void requireWanted() {
     if (!isInRecurringTask() && !outermost().tasks.awaitTurn()) {
       Refused why = Refused.leaseExpired("the task's job will be delivered again");
       // A batch may have jobs of partitions that have not gone back yet.
       refused(why);
       outermost().tasks.refuseFutures();
       throw why.unchecked();
+    }
+  }
+
+  void refuseFuturesIfSpoiled() {
+    if (isPartOfJob() && outermost().spoiledBy != null) {
+      outermost().tasks.refuseFutures();
     }
   }
 
@@ -635,10 +533,14 @@ public final class Work {
   /** Its next run makes up for one that was refused. */
   private static boolean isInRecurringTask() {
     Work work = CURRENT.get();
-    while (work != null && work.role != Role.RECURRING) {
+    while (work != null && !work.isRecurringRun()) {
       work = work.outer;
     }
     return work != null;
+  }
+
+  private boolean isRecurringRun() {
+    return role == Role.RECURRING || role == Role.RECURRING_EFFECT;
   }
 
   @Nullable Refused lastRefusal() {
@@ -646,7 +548,7 @@ public final class Work {
   }
 
   @Nullable Response response() {
-    return outermost().response;
+    return served().response;
   }
 
   /** Whether that is what {@link #identityOfOutermost} gave inside it. */
@@ -687,9 +589,17 @@ public final class Work {
     return hasReported && outer != null ? outer.pastEarlierTasks() : this;
   }
 
-  /** Whether it is a task that is no part of that work, and has this thread's current permit. */
-  boolean isTaskOutside(Work other) {
-    return reportsBack && unit != null && unit.equals(Permit.current()) && !isWithin(other);
+  /** Whether it is that giver, a transaction of it, or a run of its recurring effect. */
+  boolean isThreadOf(Work giver) {
+    if (role == Role.RECURRING_EFFECT) {
+      return isWithin(giver.lastReportedTo());
+    }
+    return equals(giver) || (unit == null && outer != null && outer.isThreadOf(giver));
+  }
+
+  /** For a run that does nothing but call its submitter's {@code HandOff}. */
+  void becomeRecurringEffect() {
+    role = Role.RECURRING_EFFECT;
   }
 
   boolean isWithin(Work other) {
@@ -703,6 +613,24 @@ public final class Work {
 
   Work outermost() {
     return outer == null ? this : outer.outermost();
+  }
+
+  /** The outermost work, or the job that a thread of the application's own has begun inside it. */
+  Work served() {
+    return outer == null || isJobOfThread() ? this : outer.served();
+  }
+
+  private boolean isJobOfThread() {
+    return role == Role.PART && outer != null && outer.isPlainTask();
+  }
+
+  /** Or a transaction of one. */
+  boolean isPlainTask() {
+    return role == Role.PLAIN_TASK || (unit == null && outer != null && outer.isPlainTask());
+  }
+
+  void becomePlainTask() {
+    role = Role.PLAIN_TASK;
   }
 
   /** The refusal that caused a failure of this work, or null. */
@@ -772,7 +700,7 @@ public final class Work {
         outermost().spoil(why);
       }
     }
-    Response answer = outermost().response;
+    Response answer = response();
     if (answer != null) {
       answer.partEnds(this);
     }
@@ -780,7 +708,7 @@ public final class Work {
 
   private Permit.Scope followEntities() {
     var entities = new PartEntities(this);
-    Response answer = outermost().response;
+    Response answer = response();
     return () -> entities.end(answer == null ? kept -> {} : answer::hold);
   }
 
@@ -801,21 +729,16 @@ public final class Work {
       steps = List.copyOf(atEnd);
     }
     steps.forEach(Runnable::run);
-    holdings.assertInvariants();
+    holdings.end();
   }
 
-  private void nameByEffect() {
+  void nameByEffect() {
     holdings.actFor(principal().namedByEffect());
   }
 
   private void noteEffect(Permit effect) {
     if (!(effect instanceof UnitOfWork) && equals(CURRENT.get())) {
-      holdings.addEffect(effect, role != Role.RECURRING);
-      Visit.effectBegan(this, effect);
-      Work receiver = unit == null ? null : lastReportedTo().behind;
-      if (receiver != null) {
-        receiver.holdings.addEffect(effect, false);
-      }
+      holdings.addEffect(effect, !isRecurringRun());
     }
   }
 

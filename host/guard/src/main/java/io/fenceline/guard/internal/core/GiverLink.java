@@ -1,124 +1,87 @@
 package io.fenceline.guard.internal.core;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.spi.TaskGiver;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.guard.spi.TaskOwner.Task;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Ties a task to the work that gave it, wherever it comes to run. It is made at the hand-off. */
+/**
+ * Ties a task to the work that gave it, and keeps it out of whichever work its thread is in. It is
+ * made at the hand-off.
+ */
 public final class GiverLink {
-  private static final ThreadLocal<@Nullable GiverLink> REPORTING = new ThreadLocal<>();
+  /**
+   * On a thread that a task has taken from other work, the tickets of the value that it is given.
+   */
+  private static final ThreadLocal<@Nullable List<Ticket>> BORROWED = new ThreadLocal<>();
 
-  private final @Nullable Permit bare;
-  private final @Nullable TaskGiver giver;
+  private final @Nullable TaskOwner owner;
 
-  /** A bare task's permits have no owner, so its own tasks report to the same work as it does. */
-  private final @Nullable TaskGiver hearer;
-
-  /** Takes the current permit if the task will be no work of its own, and otherwise null. */
-  public GiverLink(@Nullable Permit bare) {
-    this.bare = bare;
-    TaskOwner owner = TaskOwner.of(Permit.current());
-    if (owner == null) {
-      giver = null;
-      hearer = hearer();
-    } else {
-      giver = owner.giver();
-      hearer = bare == null ? null : giver;
-    }
+  public GiverLink() {
+    TaskOwner current = TaskOwner.of(Permit.current());
+    owner = current == null ? null : current.atHandOff();
   }
 
-  /** Tells the work that this thread is in, or whose task it runs, of a call to another service. */
+  /** Tells the work that this thread is in of a call to another service. */
   public static void callingService() {
     TaskOwner owner = TaskOwner.of(Permit.current());
-    TaskGiver giver = hearer();
     if (owner != null) {
       owner.callingService();
     }
-    if (giver != null) {
-      giver.callingService();
+  }
+
+  /** Whether other work, which may have a deadline, waits for this thread's task to end. */
+  public static boolean isThreadBorrowed() {
+    return BORROWED.get() != null;
+  }
+
+  /** Has a task's effect need the tickets of the value that other work has given it. */
+  public static void addGivenTo(OpenEffect effect) {
+    List<Ticket> given = BORROWED.get();
+    if (given != null && !given.isEmpty()) {
+      var held = effect.heldTickets();
+      effect.fetched().add(given.stream().filter(ticket -> !held.contains(ticket)).toList());
     }
   }
 
-  /** As {@link TaskGiver#ofThisThread}. */
-  public static @Nullable TaskGiver hearer() {
-    GiverLink task = REPORTING.get();
-    return task == null ? null : task.hearer;
+  public @Nullable TaskOwner owner() {
+    return owner;
   }
 
-  /** As {@link TaskGiver#leave}. */
-  public static Permit.Scope leave() {
-    GiverLink before = REPORTING.get();
-    REPORTING.set(null);
-    return () -> REPORTING.set(before);
-  }
-
-  /** Stands for the work that gave the task, if there is one. */
-  public @Nullable Object work() {
-    return giver == null ? null : giver.workIdentity();
-  }
-
-  /** Whether {@link #run} would keep the task out of all other work, if it is given no value. */
-  public boolean wouldRunAlone() {
-    return giver != null && (giver.hasThread() || (mayLeave() && giver.mayTakeThread(false)));
-  }
-
-  private static boolean mayLeave() {
-    NestedPermit found = NestedPermit.current();
-    return found == null || (found instanceof UnitOfWork && found.enclosing() == null);
-  }
-
-  public boolean isHeard() {
-    return hearer != null;
-  }
-
-  /**
-   * Runs the task outside any other work that an executor has carried to this thread. It never
-   * leaves an effect, nor a unit of work that is nested in another.
-   */
+  /** Runs a task that enters its giver's work by itself, outside any other's. */
   public <T extends @Nullable Object, X extends Exception> T run(
       boolean isGivenValue, Task<T, X> task) throws X {
-    if (giver == null) {
-      return this.<T, X>report(task);
-    }
-    if (!mayLeave() || !giver.mayTakeThread(isGivenValue)) {
-      try (Permit.Scope shared = giver.shareThread()) {
-        return this.<T, X>report(task);
-      }
-    }
-    try (Permit.Scope alone = NestedPermit.outside();
-        Permit.Scope work = giver.takeThread(bare)) {
+    if (owner == null || owner.hasThread()) {
       return task.run();
     }
-  }
-
-  /** As {@link #run} on a thread that is in other work. Anywhere else it only runs the task. */
-  public @Nullable Object runApart(boolean isGivenValue, Supplier<@Nullable Object> task) {
-    return giver == null || giver.hasThread()
-        ? task.get()
-        : this.<@Nullable Object, RuntimeException>run(isGivenValue, task::get);
-  }
-
-  /** Runs the task where it is, and tells its giver of its effects. */
-  public <T extends @Nullable Object, X extends Exception> T report(Task<T, X> task) throws X {
-    if (hearer == null) {
-      return task.run();
-    }
-    GiverLink before = REPORTING.get();
-    REPORTING.set(this);
-    try (Permit.Scope watch = Permit.watch(this::tell)) {
+    Permit host = Permit.current();
+    List<Ticket> before = BORROWED.get();
+    BORROWED.set(isGivenValue && host != null ? host.tickets() : List.of());
+    try (Permit.Scope noWork = owner.takeThread(isGivenValue);
+        Permit.Scope noPermit = NestedPermit.outside()) {
       return task.run();
     } finally {
-      REPORTING.set(before);
+      BORROWED.set(before);
     }
   }
 
-  private void tell(Permit permit) {
-    if (hearer != null && !(permit instanceof UnitOfWork) && equals(REPORTING.get())) {
-      hearer.effectBegan(permit);
+  /** For a library's stage, which enters its giver's work only to stay out of another's. */
+  public @Nullable Object runApart(
+      Permit addedUnder, boolean isGivenValue, Supplier<@Nullable Object> stage) {
+    TaskOwner giver = Objects.requireNonNull(owner);
+    if (giver.hasThread() || giver.hasThreadInWhole()) {
+      return stage.get();
     }
+    return this.<@Nullable Object, RuntimeException>run(
+        isGivenValue,
+        () -> {
+          try (Permit.Scope work = giver.enterStage(addedUnder)) {
+            return stage.get();
+          }
+        });
   }
 }

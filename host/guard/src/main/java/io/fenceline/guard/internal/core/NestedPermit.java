@@ -6,7 +6,6 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Prerequisite;
 import java.util.Collection;
 import java.util.HashSet;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What all permits share: being a thread's current one, and being nested in another. */
@@ -32,8 +30,7 @@ public abstract class NestedPermit implements Permit {
   private volatile List<Prerequisite> prerequisites = List.of();
   private volatile @Nullable Object owner;
 
-  private volatile List<UnitOfWork> givers = List.of();
-  private volatile boolean hasTaskEnded;
+  private volatile @Nullable Fetched fetched;
 
   /** For a unit of work, those of the open effects in it. This permit's monitor guards it. */
   private @Nullable Set<Gains> gainers;
@@ -136,8 +133,32 @@ public abstract class NestedPermit implements Permit {
 
   @Override
   public final List<Ticket> tickets() {
+    return tickets(true);
+  }
+
+  /** Without those that it or the permits around it have only {@linkplain Fetched fetched}. */
+  public final List<Ticket> firmTickets() {
+    return tickets(false);
+  }
+
+  private List<Ticket> tickets(boolean withFetched) {
     NestedPermit outer = enclosing;
-    return union(ownTickets(), outer == null ? List.of() : outer.tickets());
+    List<Ticket> own = withFetched ? union(ownTickets(), fetchedTickets()) : ownTickets();
+    return outer == null
+        ? own
+        : union(own, outer.tickets(withFetched && !(this instanceof OpenEffect)));
+  }
+
+  public final List<Ticket> fetchedTickets() {
+    Fetched known = fetched;
+    return known == null ? List.of() : known.tickets();
+  }
+
+  public final synchronized Fetched fetched() {
+    if (fetched == null) {
+      fetched = new Fetched();
+    }
+    return fetched;
   }
 
   @Override
@@ -159,26 +180,6 @@ public abstract class NestedPermit implements Permit {
 
   public final void setOwner(@Nullable Object work) {
     owner = work;
-  }
-
-  /** The units of the tasks that may be waiting for this one's, as far as nobody owns them. */
-  public final List<UnitOfWork> givers() {
-    return givers;
-  }
-
-  /** Makes it current, for a task that was given under that unit. */
-  public final Scope enterAsTaskOf(UnitOfWork giver) {
-    if (giver.owner() == null) {
-      givers =
-          Stream.concat(giver.givers().stream(), Stream.of(giver))
-              .filter(each -> !((NestedPermit) each).hasTaskEnded)
-              .toList();
-    }
-    Scope current = makeCurrent();
-    return () -> {
-      hasTaskEnded = true;
-      current.close();
-    };
   }
 
   /** What the effects that begin inside it need. */

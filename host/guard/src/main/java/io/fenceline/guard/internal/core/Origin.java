@@ -49,6 +49,10 @@ public final class Origin {
     }
   }
 
+  List<OpenEffect> effects() {
+    return effects;
+  }
+
   /** Has this thread work for them until the scope is closed. */
   public Permit.Scope enter() {
     Origin before = ENTERED.get();

@@ -1,10 +1,6 @@
 package io.fenceline.guard.internal.intercept;
 
-import io.fenceline.guard.Permit;
-import io.fenceline.guard.internal.core.GiverLink;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.lang.reflect.UndeclaredThrowableException;
 import java.util.concurrent.CountedCompleter;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RecursiveAction;
@@ -27,15 +23,6 @@ final class ForkJoinHooks {
             "the guard cannot follow a direct subclass of ForkJoinTask; extend RecursiveTask");
       }
       WAITING.put(task, new TaskWrapper()::get);
-    } else if (task != null && isPartOfStream(task)) {
-      // Nothing says whose code a stream's part runs, so it gets no tickets, but its result is
-      // used.
-      var link = new GiverLink(Permit.current());
-      if (link.isHeard()) {
-        WAITING.put(task, body -> link.<@Nullable Object, RuntimeException>report(body::get));
-      }
-    } else if (task != null && isHooked(task) && TaskHooks.isFromStream(task)) {
-      WAITING.put(task, new TaskWrapper()::get);
     }
   }
 
@@ -45,36 +32,17 @@ final class ForkJoinHooks {
         || task instanceof CountedCompleter;
   }
 
-  static boolean isPartOfStream(Object task) {
-    return task.getClass().getName().startsWith("java.util.stream.");
-  }
-
   /** Runs the task's body as an effect. A refusal completes the task exceptionally. */
   static @Nullable Object executing(@Nullable Object task, @Nullable Object unused) {
     var wrapper = task == null ? null : WAITING.remove(task);
     if (task == null || wrapper == null) {
       return null;
     }
-    return wrapper.apply(() -> Exec.call(task));
+    return wrapper.apply(() -> Interception.callTask(Exec.EXEC, task));
   }
 
   /** Loaded on first use, once the JDK's package can be opened. */
   private static final class Exec {
     private static final Method EXEC = Interception.method(ForkJoinTask.class, "exec");
-
-    static Object call(Object task) {
-      try {
-        return EXEC.invoke(task);
-      } catch (InvocationTargetException e) {
-        if (e.getCause() instanceof Error error) {
-          throw error;
-        }
-        throw e.getCause() instanceof RuntimeException failure
-            ? failure
-            : new UndeclaredThrowableException(e.getCause());
-      } catch (IllegalAccessException e) {
-        throw new LinkageError("cannot call " + EXEC, e);
-      }
-    }
   }
 }

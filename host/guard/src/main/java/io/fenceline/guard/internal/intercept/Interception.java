@@ -12,6 +12,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.UndeclaredThrowableException;
 import java.security.ProtectionDomain;
 import java.util.Arrays;
 import java.util.List;
@@ -148,6 +149,22 @@ public final class Interception implements ClassFileTransformer {
       return field;
     } catch (NoSuchFieldException e) {
       throw new LinkageError("the guard does not know this JDK's " + type.getName(), e);
+    }
+  }
+
+  /** Throws what the method throws, and wraps only a checked exception. */
+  static @Nullable Object callTask(Method method, Object subject, @Nullable Object... arguments) {
+    try {
+      return method.invoke(subject, arguments);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new UndeclaredThrowableException(e.getCause());
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot call " + method, e);
     }
   }
 

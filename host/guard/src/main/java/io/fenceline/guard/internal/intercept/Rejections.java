@@ -23,7 +23,7 @@ final class Rejections {
 
   static @Nullable Object entering(@Nullable Object subject, @Nullable Object task) {
     if (subject instanceof ThreadPoolExecutor pool && task != null) {
-      boolean carried = TaskHooks.isFollowed(task) && !isHandling(task);
+      boolean carried = TaskHooks.isHandedOff(task) && !isHandling(task);
       boolean kept = carried && !Callers.isJdk(pool.getRejectedExecutionHandler().getClass());
       if (carried && !kept) {
         NamedTasks.takeBack(task);

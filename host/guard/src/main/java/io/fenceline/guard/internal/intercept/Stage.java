@@ -1,8 +1,10 @@
 package io.fenceline.guard.internal.intercept;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.intercept.HookPoint.Operand;
+import io.fenceline.guard.spi.TaskOwner;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
@@ -10,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,20 +39,26 @@ final class Stage {
   }
 
   /**
-   * What a stage has returned, with no other work's data at hand.
+   * What a stage has returned. Its work has the tickets of all that went into it.
    *
+   * @param tickets those of that work
    * @param inner the result of the future that it has returned, as for {@code thenCompose}
    */
-  private record Made(Object work, Reference<Object> value, @Nullable Result inner) {}
+  private record Made(
+      Object work, List<Ticket> tickets, Reference<Object> value, @Nullable Result inner) {}
 
   private final @Nullable Result first;
   private final @Nullable Result second;
   private final @Nullable Result own;
 
+  /** Those of the two that it was added too early for, and whose makers therefore set it off. */
+  private final List<Result> awaited;
+
   private Stage(@Nullable Result first, @Nullable Result second, @Nullable Result own) {
     this.first = first;
     this.second = second;
     this.own = own;
+    awaited = Stream.of(first, second).filter(it -> it != null && it.made == null).toList();
   }
 
   private static HookPoint makers() {
@@ -134,19 +143,33 @@ final class Stage {
   /** Runs its code, which is given the results of its two futures, or a result and a failure. */
   @Nullable Object run(
       GiverLink link, @Nullable Object a, @Nullable Object b, Supplier<@Nullable Object> code) {
-    Object work = link.work();
+    TaskOwner owner = link.owner();
+    if (owner == null) {
+      return code.get();
+    }
+    Object work = owner.workIdentity();
     boolean mayBeAnothers = !isMadeBy(work, first, a) || !isMadeBy(work, second, b);
-    boolean isAlone = own != null && !mayBeAnothers && link.wouldRunAlone();
+    if (mayBeAnothers) {
+      // The maker has left its thread by now, unless that is one of Spring's.
+      awaited.forEach(result -> owner.mayBeGiven(ticketsOf(result)));
+    }
     Object value = link.<@Nullable Object, RuntimeException>run(mayBeAnothers, code::get);
-    if (own != null && isAlone && work != null && value != null) {
-      own.made = new Made(work, new WeakReference<>(value), resultOf(value));
+    if (own != null && value != null) {
+      own.made = new Made(work, owner.tickets(), new WeakReference<>(value), resultOf(value));
     }
     return value;
   }
 
+  private static List<Ticket> ticketsOf(Result result) {
+    Made made = result.made;
+    for (int left = MAX_RELAYS; left > 0 && made != null && made.inner() != null; left--) {
+      made = made.inner().made;
+    }
+    return made == null ? List.of() : made.tickets();
+  }
+
   /** Anyone may have completed the future in its stage's place, so the value is compared too. */
-  private static boolean isMadeBy(
-      @Nullable Object work, @Nullable Result result, @Nullable Object value) {
+  private static boolean isMadeBy(Object work, @Nullable Result result, @Nullable Object value) {
     if (value == null) {
       return true;
     }

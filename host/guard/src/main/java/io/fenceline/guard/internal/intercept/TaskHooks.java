@@ -2,7 +2,6 @@ package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.sink.HandOff;
@@ -37,10 +36,13 @@ final class TaskHooks {
   /** Beneath these, a thread is being made for a pool or for a class, and not for the effect. */
   private static final Set<String> SHARED_START = Set.of("addWorker", "createWorker", "<clinit>");
 
+  /** Their caller waits for them, and so may use what they read, whoever's code they run. */
+  private static final String STREAMS = "java.util.stream.";
+
   /** Tasks that only call their submitter's code: a parallel stream's parts, and Spring's. */
   private static final List<String> WRAPPERS =
       List.of(
-          "java.util.stream.",
+          STREAMS,
           "org.springframework.aop.interceptor.AsyncExecutionInterceptor$",
           "org.springframework.util.concurrent.FutureUtils$",
           "org.springframework.scheduling.support.DelegatingErrorHandlingRunnable");
@@ -87,27 +89,11 @@ final class TaskHooks {
     if (task != null && isOwnFunction(task)) {
       return TaskWrapper.awaited(task, null);
     }
-    if (task != null && isFollowed(task)) {
-      return TaskWrapper.of(task);
-    }
-    return task instanceof Callable<?> part && ForkJoinHooks.isPartOfStream(part)
-        ? heard(part)
-        : task;
-  }
-
-  static boolean isFollowed(Object task) {
-    return isHandedOff(task) || isFromStream(task);
+    return task != null && isHandedOff(task) ? TaskWrapper.of(task) : task;
   }
 
   private static boolean mayFollowTasks() {
-    return Permit.current() != null || GiverLink.hearer() != null;
-  }
-
-  /** A part of a work's parallel stream has no tickets to pass on, but its tasks are heard too. */
-  static boolean isFromStream(Object task) {
-    return Permit.current() == null
-        && GiverLink.hearer() != null
-        && isApplications(classOf(task, true));
+    return Permit.current() != null;
   }
 
   private static boolean isApplications(Class<?> code) {
@@ -116,13 +102,6 @@ final class TaskHooks {
 
   private static boolean isSharedStart() {
     return STACK.walk(all -> all.anyMatch(frame -> SHARED_START.contains(frame.getMethodName())));
-  }
-
-  /** For {@code Gatherers.mapConcurrent}, whose calls count as parts of a stream. */
-  private static Callable<?> heard(Callable<?> part) {
-    var link = new GiverLink(Permit.current());
-    Callable<@Nullable Object> told = () -> link.<@Nullable Object, Exception>report(part::call);
-    return link.isHeard() ? told : part;
   }
 
   static @Nullable Object makingFuture(@Nullable Object unused, @Nullable Object task) {
@@ -176,7 +155,7 @@ final class TaskHooks {
 
   /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
   static @Nullable Object queueing(@Nullable Object pool, @Nullable Object task) {
-    if (task == null || NamedTasks.isResubmitted(task) || !isFollowed(task)) {
+    if (task == null || NamedTasks.isResubmitted(task) || !isHandedOff(task)) {
       return task;
     }
     if (isNameless(task.getClass())) {
@@ -209,7 +188,7 @@ final class TaskHooks {
   }
 
   static @Nullable Object scheduling(@Nullable Object timer, @Nullable Object task) {
-    if (task instanceof Runnable runnable && isFollowed(task)) {
+    if (task instanceof Runnable runnable && isHandedOff(task)) {
       NamedTasks.carry(runnable);
     }
     return task;
@@ -235,7 +214,9 @@ final class TaskHooks {
     if (handler == null) {
       return null;
     }
-    return isFollowed(handler) ? TaskWrapper.ofHandler(handler, source) : keptApart(handler);
+    return isHandedOff(handler) && !TaskWrapper.isAmbiguous(handler)
+        ? TaskWrapper.ofHandler(handler, source)
+        : keptApart(handler);
   }
 
   static boolean isHandedOff(Object task) {
@@ -248,7 +229,8 @@ final class TaskHooks {
     }
     Class<?> type = classOf(task);
     boolean isAnsweredFor =
-        isWrapper(type) && unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask();
+        unit.owner() instanceof TaskOwner owner
+            && (owner.answersForEveryTask() ? isWrapper(type) : type.getName().startsWith(STREAMS));
     return isAnsweredFor ? !isSharedStart() : isApplications(classOf(task, true));
   }
 

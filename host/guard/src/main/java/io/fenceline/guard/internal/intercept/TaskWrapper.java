@@ -9,7 +9,9 @@ import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.TaskRuns;
 import io.fenceline.guard.sink.HandOff;
 import io.fenceline.guard.spi.TaskOwner;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Wraps a task of any of the JDK's functional types in a {@link HandOff} of the same type. */
@@ -41,7 +44,7 @@ final class TaskWrapper {
 
   private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff;
   private final Runnable atEnd;
-  private final GiverLink link;
+  private final GiverLink link = new GiverLink();
   private final Stage stage = Stage.ofNewTask();
 
   /** Null for a function that is called many times for one job. */
@@ -57,8 +60,7 @@ final class TaskWrapper {
     atEnd = isAwaited ? TaskOwner.announceTask() : TaskOwner.UNAWAITED;
     runs = isAwaited ? new TaskRuns() : null;
     UnitOfWork unit = currentUnit();
-    TaskOwner owner = unit == null ? null : answerableFor(unit);
-    link = new GiverLink(owner == null ? unit : null);
+    TaskOwner owner = link.owner();
     if (unit != null) {
       handOff = task -> TaskWrapper.<RuntimeException>runIn(unit, owner, task::get);
     } else if (Permit.current() != null) {
@@ -68,17 +70,11 @@ final class TaskWrapper {
     }
   }
 
-  private static @Nullable TaskOwner answerableFor(UnitOfWork unit) {
-    return unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask()
-        ? owner.atHandOff()
-        : null;
-  }
-
   private static <X extends Exception> @Nullable Object runIn(
       UnitOfWork unit, @Nullable TaskOwner owner, TaskOwner.Task<@Nullable Object, X> task)
       throws X {
     if (owner != null) {
-      return TaskRuns.ownerOfRun(owner).<@Nullable Object, X>runTask(unit.tickets(), task);
+      return TaskRuns.ownerOfRun(owner).<@Nullable Object, X>runTask(unit.firmTickets(), task);
     }
     try (Permit.Scope scope = enter(unit)) {
       return task.run();
@@ -87,11 +83,10 @@ final class TaskWrapper {
 
   private static Callable<@Nullable Object> ofCallable(Callable<?> task) {
     UnitOfWork unit = currentUnit();
-    TaskOwner owner = unit == null ? null : answerableFor(unit);
-    var link = new GiverLink(owner == null ? unit : null);
+    var link = new GiverLink();
     Callable<?> carried =
         unit != null
-            ? inUnit(unit, owner, task)
+            ? inUnit(unit, link.owner(), task)
             : Permit.current() != null ? HandOff.callable(task) : task;
     return () -> link.<@Nullable Object, Exception>run(false, carried::call);
   }
@@ -123,7 +118,6 @@ final class TaskWrapper {
     own.add(origin.tickets());
     if (origin instanceof UnitOfWork unit) {
       own.addReaders(unit.readers());
-      return own.enterAsTaskOf(unit);
     }
     return own.makeCurrent();
   }
@@ -202,9 +196,6 @@ final class TaskWrapper {
    * tickets. So its writes are refused, even on a thread that is in another patient's effect.
    */
   static Object ofHandler(Object handler, @Nullable CompletionStage<?> source) {
-    if (isAmbiguous(handler)) {
-      return handler;
-    }
     return handler instanceof Function
         ? awaited(carryHandler(handler, new TaskWrapper(false)), source)
         : carryHandler(handler, new TaskWrapper());
@@ -268,14 +259,34 @@ final class TaskWrapper {
         };
   }
 
-  /** For a stage that brings no tickets to its thread. See {@link GiverLink#runApart}. */
+  /**
+   * For a stage that is not followed: a library's, or one of several types. See {@link
+   * GiverLink#runApart}.
+   */
   static Object apart(Object code) {
+    var link = new GiverLink();
+    Permit permit = Objects.requireNonNull(Permit.current());
     if (isAmbiguous(code)) {
-      return code;
+      return ofEveryType(
+          code,
+          (arguments, call) ->
+              link.runApart(permit, Stream.of(arguments).anyMatch(Objects::nonNull), call));
     }
-    var link = new GiverLink(Permit.current());
     return around(
-        code, own -> (a, b) -> link.runApart(a != null || b != null, () -> own.call(a, b)));
+        code, own -> (a, b) -> link.runApart(permit, a != null || b != null, () -> own.call(a, b)));
+  }
+
+  /** Has the wrapper make each call of code that has several types. */
+  private static Object ofEveryType(
+      Object code,
+      BiFunction<@Nullable Object[], Supplier<@Nullable Object>, @Nullable Object> wrapper) {
+    return Proxy.newProxyInstance(
+        TaskWrapper.class.getClassLoader(),
+        TYPES.stream().filter(type -> type.isInstance(code)).toArray(Class<?>[]::new),
+        (proxy, method, given) -> {
+          @Nullable Object[] arguments = given == null ? new Object[0] : given;
+          return wrapper.apply(arguments, () -> Interception.callTask(method, code, arguments));
+        });
   }
 
   /** A stage's code of any type, with null for each argument or result that it lacks. */
@@ -317,7 +328,7 @@ final class TaskWrapper {
   }
 
   /** Nothing says which type the caller needs, so a task that has two is left alone. */
-  private static boolean isAmbiguous(Object task) {
+  static boolean isAmbiguous(Object task) {
     return TYPES.stream().filter(type -> type.isInstance(task)).count() != 1;
   }
 }

@@ -9,7 +9,10 @@ import jakarta.servlet.http.HttpSession;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.tomcat.util.threads.ThreadPoolExecutor;
 import org.hibernate.Hibernate;
 import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
@@ -157,6 +160,21 @@ class Lookups {
 
   @GetMapping("/stray-thread")
   String strayThread(String id) {
+    var unfollowed = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+    var result = new CompletableFuture<String>();
+    unfollowed.execute(() -> {
+      try {
+        result.complete(jpa(id));
+      } catch (RuntimeException refused) {
+        result.completeExceptionally(refused);
+      }
+    });
+    unfollowed.shutdown();
+    return result.join();
+  }
+
+  @GetMapping("/plain-task")
+  String plainTask(String id) {
     return CompletableFuture.supplyAsync(() -> jpa(id)).join();
   }
 

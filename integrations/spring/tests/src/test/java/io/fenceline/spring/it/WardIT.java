@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.ward.Ward;
 import java.io.IOException;
@@ -554,6 +553,43 @@ class WardIT {
     app.awaitSaid("taken under its maker's ticket " + ann.id());
   }
 
+  @Test
+  void soDoesOneWhoseValueWasMadeOnAPlainExecutor() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    app.post("/make?isPlain=true&id=" + ann.id(), ann.ticket());
+    app.post("/take?way=given&id=" + ann.id() + "&ticket=" + ann.ticket(), site.patient().ticket());
+    site.open(ann.id());
+    app.child.awaitOutput("its maker's ticket " + ann.id());
+    assertThat(app.said("taken under its maker's ticket " + ann.id())).isOne();
+  }
+
+  @Test
+  void aStageOfTwoTypesGainsNoTicketFromTheWorkThatSetsItOff() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient bob = site.patient();
+    app.post("/save-by-two-types?id=" + bob.id(), bob.ticket());
+    site.open(bob.id());
+    app.post("/signal?id=" + bob.id(), site.patient().ticket());
+    app.awaitSaid("done " + bob.id());
+    assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
+  }
+
+  @Test
+  void anEarlierEffectsRevokeStopsAPlainWriteButNoOtherPatientsEffect() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    String path = "/write-after-effects?first=%s&second=%s&gate=%s";
+    var late = app.send("POST", path.formatted(ann.ticket(), bob.ticket(), ann.id()), bob.ticket());
+    app.awaitSaid("at " + ann.id());
+    site.revoke(ann);
+    site.open(ann.id());
+    var unused = bodyOf(late);
+    assertThat(app.said("inside wrote " + ann.id() + "in")).as("Bob's effect").isOne();
+    assertThat(app.said("outside refused " + ann.id() + "out")).as("Ann's data").isOne();
+  }
+
   private static void assertEachQueuedRowHasItsOwnTicket(App app, String how) throws Exception {
     Patient bob = queueTwoSaves(app, how);
     assertThat(site.carries("person", bob.id(), bob.ticket()))
@@ -612,7 +648,7 @@ class WardIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"tomcat", "limited"})
+  @ValueSource(strings = {"tomcat", "limited", "spring"})
   void anEffectOnAnExecutorThatTheGuardDoesNotFollowIsRefused(String way) throws Exception {
     Patient ann = site.patient();
     String path = "/fetch-unfollowed?way=" + way + "&ticket=" + ann.ticket();
@@ -624,12 +660,6 @@ class WardIT {
   @Test
   void aRequestHearsOfATaskThatIsBothRunnableAndCallable() throws Exception {
     assertIsHeardOf("both");
-  }
-
-  @Test
-  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the request's tickets")
-  void andOfATaskThatAnUnfollowedOneGivesToSpring() throws Exception {
-    assertIsHeardOf("spring");
   }
 
   private static void assertIsHeardOf(String way) throws Exception {

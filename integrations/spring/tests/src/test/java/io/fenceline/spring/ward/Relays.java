@@ -13,6 +13,9 @@ import io.fenceline.spring.Work;
 import io.fenceline.spring.ward.Rows.Person;
 import io.micrometer.observation.Observation;
 import jakarta.persistence.EntityManager;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Timer;
@@ -144,6 +147,46 @@ class Relays {
     waiting.put(id, shared);
   }
 
+  @PostMapping("/save-by-two-types")
+  void saveByTwoTypes(String id) {
+    class Both implements Runnable, Supplier<String> {
+      @Override
+      public void run() {
+        save(id, List.of());
+      }
+
+      @Override
+      public String get() {
+        return id;
+      }
+    }
+    var shared = new CompletableFuture<String>();
+    var unused = shared.thenRun(new Both());
+    waiting.put(id, shared);
+  }
+
+  @PostMapping("/signal")
+  void signal(String id) {
+    requireNonNull(waiting.get(id)).complete(null);
+  }
+
+  @PostMapping("/write-after-effects")
+  void writeAfterEffects(String first, String second, String gate) throws Refused {
+    String text = fetch(Ticket.parse(first));
+    Ward.awaitTest(gate);
+    guard.run(Ticket.parse(second), permit -> Ward.say("inside " + write(gate + "in", "own")));
+    Ward.say("outside " + write(gate + "out", text));
+  }
+
+  private static String write(String file, String text) {
+    try {
+      Files.writeString(Path.of(file), text);
+      return "wrote " + file;
+    } catch (IOException refused) {
+      return "refused " + file;
+    }
+  }
+
   @PostMapping("/read-when-given")
   void readWhenGiven(String id) {
     var shared = new CompletableFuture<String>();
@@ -169,13 +212,13 @@ class Relays {
   }
 
   @PostMapping("/make")
-  void make(String id) {
+  void make(String id, boolean isPlain) {
     Supplier<Boolean> finding =
         () -> {
           Ward.awaitTest(id);
           return true;
         };
-    chains.put(id, CompletableFuture.supplyAsync(finding, executor));
+    chains.put(id, CompletableFuture.supplyAsync(finding, isPlain ? plain : executor));
   }
 
   /** Its own stages give the very same object as the other's. */

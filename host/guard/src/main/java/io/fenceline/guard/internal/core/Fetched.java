@@ -1,0 +1,56 @@
+package io.fenceline.guard.internal.core;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tickets of data that other effects and tasks may have brought to a permit's code. Its outputs
+ * need them. An effect that begins inside the permit does not, since it names the tickets of its
+ * own data, and a loop of effects must outlive the revoke of an earlier patient.
+ */
+public final class Fetched {
+  private final Set<Ticket> added = new LinkedHashSet<>();
+  private @Nullable List<Ticket> listed;
+  private volatile @Nullable Permit whole;
+
+  Fetched() {}
+
+  /** Gives an effect's tickets to the effects around it, and to those that its task works for. */
+  public static void passOutward(NestedPermit effect) {
+    List<OpenEffect> around = new ArrayList<>(new Origin(effect).effects());
+    around.remove(effect);
+    for (OpenEffect each : around) {
+      Set<Ticket> held = each.heldTickets();
+      each.fetched().add(effect.namedTickets().stream().filter(it -> !held.contains(it)).toList());
+    }
+  }
+
+  public synchronized void add(Collection<Ticket> tickets) {
+    if (added.addAll(tickets)) {
+      listed = null;
+    }
+  }
+
+  /** From now on it has all that the other has at any moment. */
+  public void follow(Permit other) {
+    whole = other;
+  }
+
+  List<Ticket> tickets() {
+    Permit other = whole;
+    return NestedPermit.union(listAdded(), other == null ? List.of() : other.tickets());
+  }
+
+  private synchronized List<Ticket> listAdded() {
+    if (listed == null) {
+      listed = List.copyOf(added);
+    }
+    return listed;
+  }
+}

@@ -1,0 +1,115 @@
+package io.fenceline.spring.it;
+
+import io.fenceline.spring.programs.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** Makes small programs about Ann, some of which have a stage that work about Bob sets off. */
+final class ProgramGenerator {
+  /**
+   * One work's program.
+   *
+   * @param root "request", "listener" or "scheduled"
+   */
+  record Program(String root, List<Step> steps) {
+    @Override
+    public String toString() {
+      return root + ": " + Step.format(steps);
+    }
+  }
+
+  /** The host has no steps if the other has no stage. */
+  record Case(Program anns, Program host) {}
+
+  private static final String HAND_OFFS =
+      "async spring plain invoke timer spring-future plain-future delayed chained sibling stream"
+          + " thread scheduler fork";
+  private static final String STAGES =
+      "stage-sync stage-spring stage-plain stage-handle stage-compose";
+  static final String OUTPUTS = "insert change update send put write";
+
+  private final Random random;
+  private final String prefix;
+  private int ids;
+  private String stage = "";
+
+  ProgramGenerator(long seed) {
+    random = new Random(seed);
+    prefix = seed + "x";
+  }
+
+  Case next() {
+    stage = "";
+    String root = pick("request request request listener scheduled");
+    List<Step> steps = steps(1 + random.nextInt(3));
+    if (random.nextInt(10) < 7) {
+      steps.add(Step.of(pick(OUTPUTS), id("ann")));
+    }
+    if (root.equals("request") && random.nextInt(10) < 8) {
+      steps.add(0, Step.of("adds-nothing", "-"));
+    }
+    return new Case(new Program(root, steps), host());
+  }
+
+  private List<Step> steps(int depth) {
+    List<Step> steps = new ArrayList<>();
+    for (int left = 1 + random.nextInt(5) / 2; left > 0; left--) {
+      int kind = random.nextInt(100);
+      if (depth > 0 && kind < 55) {
+        steps.add(nested(depth - 1));
+      } else if (kind < (depth > 0 ? 75 : 45)) {
+        steps.add(Step.of(pick("read read query cached"), pick("lab lab lab pharmacy")));
+      } else {
+        steps.add(Step.of(pick(OUTPUTS), id("ann")));
+      }
+    }
+    return steps;
+  }
+
+  private Step nested(int depth) {
+    int kind = random.nextInt(100);
+    if (kind < 15) {
+      return new Step("effect", "partner", random.nextBoolean() ? List.of() : steps(depth));
+    } else if (kind < 30) {
+      return new Step(pick("part transaction"), "-", steps(depth));
+    } else if (kind < 55 && stage.isEmpty()) {
+      stage = id("stage");
+      return new Step(pick(STAGES), stage, steps(depth));
+    }
+    return new Step(pick(HAND_OFFS), "-", steps(depth));
+  }
+
+  private Program host() {
+    String root = pick("request scheduled");
+    List<Step> steps = new ArrayList<>();
+    if (stage.isEmpty()) {
+      return new Program(root, steps);
+    }
+    if (root.equals("request")) {
+      steps.add(Step.of("adds-nothing", "-"));
+    }
+    if (random.nextBoolean()) {
+      steps.add(Step.of("read", "bob"));
+    }
+    Step completes =
+        Step.of(pick("complete-null complete-null complete-value complete-failure"), stage);
+    while (random.nextInt(4) == 0) {
+      String around = pick("transaction effect spring plain async");
+      completes = Step.of(around, around.equals("effect") ? "bob" : "-", completes);
+    }
+    steps.add(completes);
+    steps.add(Step.of("read", "bob"));
+    steps.add(Step.of(pick("change update send"), id("bob")));
+    return new Program(root, steps);
+  }
+
+  private String id(String kind) {
+    return kind + prefix + ++ids;
+  }
+
+  private String pick(String words) {
+    String[] all = words.split(" ", -1);
+    return all[random.nextInt(all.length)];
+  }
+}

@@ -112,6 +112,16 @@ tests:
         eval_time: 4m
         exp_samples: [{ labels: "{}", value: 1 }]
       - { expr: 'ALERTS{alertname="FencelineTimeInDoubt"}', eval_time: 8m, exp_samples: [] }
+  - name: a connector's hold that nobody decides warns after two days
+    interval: 5m
+    input_series:
+      - { series: 'fenceline_holds_oldest_of_connectors_timestamp_seconds{instance="n1"}', values: 1x600 0x20 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FencelineHoldUndecided"}', eval_time: 47h, exp_samples: [] }
+      - expr: count(ALERTS{alertname="FencelineHoldUndecided", alertstate="firing"})
+        eval_time: 49h
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'ALERTS{alertname="FencelineHoldUndecided"}', eval_time: 51h, exp_samples: [] }
   - name: a disk that fills warns days ahead, and pages in its last hours
     interval: 1m
     input_series:

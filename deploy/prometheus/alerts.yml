@@ -61,6 +61,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Grants are only held at their ends, and their data is not purged. A log that takes no holds stops all work instead. Check the clocks, and run 'fenceline time confirm'.
+      - alert: FencelineHoldUndecided
+        expr: time() - max(fenceline_holds_oldest_of_connectors_timestamp_seconds > 0) > 2 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A connector has held a grant for two days. If it was withdrawn, its data is not purged yet. See 'fenceline hold list'.
       - alert: FencelineNodeCannotConfirm
         expr: fenceline_node_in_touch == 0 or up{job="fenceline"} == 0
         for: 1m

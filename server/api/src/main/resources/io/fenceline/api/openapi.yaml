@@ -2399,7 +2399,7 @@ components:
             clocks: { type: string, format: date-time, description: "What most log nodes' wall clocks read, at most 10 s ago." }
             least: { type: string, format: date-time, description: The time that had surely passed by then. }
             most: { type: string, format: date-time, description: "The same, if each outage was as long as it may have been." }
-            held_ends: { type: integer, description: "The grants that are held at their ends. Confirming the time may revoke them, and withdrawn grants whose day is then over." }
+            held_ends: { type: integer, description: "The grants that are held at their ends. Confirming the time may revoke them." }
         credentials:
           type: object
           description: The tokens and certificates that have been seen in use, and have no end or are in trouble.

@@ -98,6 +98,10 @@ final class Gauges {
     gauge(meters, "holds.open", () -> status.getOpenHolds());
     gauge(
         meters, "holds.oldest.placed.timestamp.seconds", () -> status.getOldestHoldMicros() / 1e6);
+    gauge(
+        meters,
+        "holds.oldest.of.connectors.timestamp.seconds",
+        () -> status.getOldestConnectorsHoldMicros() / 1e6);
     gauge(meters, "time.in.doubt", () -> status.hasDoubtedTime() ? 1 : 0);
     gauge(meters, "components", () -> hosts().mapToInt(HostStatus::getComponents).sum());
     gauge(meters, "hosts", () -> status.getHostsCount());

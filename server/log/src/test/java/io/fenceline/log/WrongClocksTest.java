@@ -129,45 +129,24 @@ class WrongClocksTest extends OnOneNode {
     assertThat(isHeld()).isTrue();
   }
 
-  @Test
-  void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
-    var doubted = OneNode.target("other", "diary", "meds");
-    node.ask(OneNode.granting(doubted, 0));
-    node.ask(HoldsTest.holding("(in doubt)", doubted).build());
-    withdraw();
-
-    node.skip(Duration.ofHours(23));
-    assertThat(node.ledger.holds().count()).isEqualTo(2);
-    node.skip(Duration.ofHours(2));
-    assertThat(node.ledger.holds().count()).isOne();
-    assertThat(node.ledger.apps().liveGrants()).isOne();
-    assertThat(grant(0, 0).getEpoch()).isOne();
-  }
-
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void noJumpShortensAWithdrawalsDay(boolean straddles) {
-    node.straddles = straddles;
+  @ValueSource(ints = {0, 10_000, -30})
+  void noTimeTurnsAWithdrawalsHoldIntoARevokeAndTheStatusKeepsNamingIt(int hoursAhead) {
+    var other = OneNode.target("other", "diary", "meds");
+    node.ask(OneNode.granting(other, 0));
+    node.ask(HoldsTest.holding("an operator's", other).build());
+    assertThat(node.core.ownStatus().getOldestConnectorsHoldMicros()).isZero();
     node.skip(Duration.ofHours(50));
-    step(-30);
-    withdraw();
-
-    for (int hours : new int[] {0, 30}) {
-      step(hours);
-      node.skip(Duration.ofHours(1));
-      assertThat(node.ledger.revokeCount()).isZero();
-    }
-  }
-
-  @Test
-  void aWithdrawalThatIsDatedFarAheadStillEnds() {
-    step(10_000);
+    step(hoursAhead);
     withdraw();
     step(0);
 
     node.skip(Duration.ofHours(30));
     node.skip(Duration.ofHours(30));
-    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.ledger.revokeCount()).isZero();
+    assertThat(node.ledger.holds().count()).isEqualTo(2);
+    var status = node.core.ownStatus();
+    assertThat(status.getOldestConnectorsHoldMicros()).isGreaterThan(status.getOldestHoldMicros());
   }
 
   @Test
@@ -525,22 +504,6 @@ class WrongClocksTest extends OnOneNode {
 
     assertThat(isHeld()).as("stopped after its end").isTrue();
     assertThat(node.ledger.revokeCount()).isZero();
-  }
-
-  @Test
-  void aStepBackBesideAnOutageShortensNoWithdrawalsDay() throws IOException {
-    node.skip(Duration.ofHours(100));
-    step(-10);
-    reboot(102);
-    withdraw();
-
-    step(112);
-    confirm();
-    node.skip(Duration.ofHours(23));
-
-    assertThat(node.ledger.revokeCount()).as("revoked within its day").isZero();
-    node.skip(Duration.ofHours(2));
-    assertThat(node.ledger.revokeCount()).isOne();
   }
 
   @Test

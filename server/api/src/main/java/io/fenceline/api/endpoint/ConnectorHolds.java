@@ -5,7 +5,7 @@ import static io.fenceline.client.Problem.Kind.INVALID;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Hold;
-import io.fenceline.log.intake.DueWithdrawals;
+import io.fenceline.log.intake.OwnLifts;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantState;
@@ -128,6 +128,6 @@ record ConnectorHolds(LogClient log, Executor workers) {
   private Future<?> close(ApiCall call, Set<Long> holds, boolean revoke) {
     return holds.isEmpty()
         ? Future.succeededFuture()
-        : log.submit(call, DueWithdrawals.closing(holds, revoke, "the grant was asked for again"));
+        : log.submit(call, OwnLifts.closing(holds, revoke, "the grant was asked for again"));
   }
 }

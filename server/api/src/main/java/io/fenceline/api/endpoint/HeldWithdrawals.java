@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.client.Hold;
-import io.fenceline.log.intake.DueWithdrawals;
+import io.fenceline.log.intake.OwnLifts;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClosedHold;
 import io.fenceline.protocol.pb.GrantItem;
@@ -66,16 +66,15 @@ record HeldWithdrawals(LogClient log, Executor workers) {
       }
     }
     // No hold has so low a rank, so this closes none, and only tells how they were closed.
-    Request.Builder asking = DueWithdrawals.closing(gone, false, "");
+    Request.Builder asking = OwnLifts.closing(gone, false, "");
     asking.getLiftBuilder().setRank(0);
     return revokedBy(call, asking)
         .compose(earlier ->
             due.isEmpty()
                 ? Future.succeededFuture(earlier)
                 : GrantEndpoints.tryOut(log, workers, call, past(Sets.union(earlier, due), all))
-                    .compose(_ ->
-                        revokedBy(
-                            call, DueWithdrawals.closing(due, true, "consent was given anew")))
+                    .compose(
+                        _ -> revokedBy(call, OwnLifts.closing(due, true, "consent was given anew")))
                     .map(now -> Set.copyOf(Sets.union(earlier, now))));
   }
 

@@ -12,7 +12,7 @@ import io.fenceline.api.http.RequestKind;
 import io.fenceline.base.Texts;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Hold;
-import io.fenceline.log.intake.DueWithdrawals;
+import io.fenceline.log.intake.OwnLifts;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Bar;
 import io.fenceline.protocol.pb.ClosedHold;
@@ -36,7 +36,7 @@ import java.util.concurrent.Executor;
  */
 public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor workers) {
   /** The log stores these with each hold, and closes one only for the same rank or a higher. */
-  static final int RANK_REVOKE = DueWithdrawals.RANK;
+  static final int RANK_REVOKE = OwnLifts.RANK;
 
   private static final int RANK_ADMIN = 2;
   private static final int MAX_PAGE = 1_000;

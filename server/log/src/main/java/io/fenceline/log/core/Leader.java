@@ -2,7 +2,6 @@ package io.fenceline.log.core;
 
 import io.fenceline.log.intake.AppRevokes;
 import io.fenceline.log.intake.Beat;
-import io.fenceline.log.intake.DueWithdrawals;
 import io.fenceline.log.intake.EndSettler;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.HoldsStarter;
@@ -70,7 +69,6 @@ final class Leader {
   private final Expirer expirer;
   private final EndSettler endSettler;
   private final AppRevokes appRevokes;
-  private final DueWithdrawals withdrawals;
   private final HoldsStarter holdsStarter;
   private final Tidier tidier;
   private final StageTimers stages;
@@ -83,7 +81,6 @@ final class Leader {
   private int requestsInFlight;
   private long lastEvictionNanos;
   private long applyNanos;
-  private long steppedNanos;
 
   Leader(
       long term,
@@ -114,7 +111,6 @@ final class Leader {
     this.expirer = new Expirer(ledger.endDates(), endTime, proposeExpiry);
     this.endSettler = new EndSettler(ledger.doubtedEnds(), endTime, proposeExpiry);
     this.appRevokes = new AppRevokes(ledger.endDates(), ledger.holds());
-    this.withdrawals = new DueWithdrawals(ledger, endTime, this::ownRequest, nowNanos);
     this.holdsStarter = new HoldsStarter(ledger);
     this.tidier =
         new Tidier(
@@ -174,14 +170,6 @@ final class Leader {
     } else {
       weigher.offer(request, caller, reply, nowNanos);
     }
-  }
-
-  private void ownRequest(Request request, Consumer<Reply> reply) {
-    Request.Builder stamped = request.toBuilder();
-    if (request.hasLift()) {
-      stamped.getLiftBuilder().setRequested(time.get());
-    }
-    request(stamped.build(), "", reply, steppedNanos);
   }
 
   private void refuse(Intake.PendingRequest pending, Rejection why) {
@@ -250,7 +238,6 @@ final class Leader {
   }
 
   void step(long nowNanos) {
-    steppedNanos = nowNanos;
     sealing.step(nowNanos);
     beat.answered(requestsInFlight == 0 && sealing.hasCaughtUp());
     // The log's own revokes wait for those of a recovery's gap. One that came before the repeat of
@@ -275,9 +262,6 @@ final class Leader {
       propose(LogEntry.newBuilder().setBeginHolds(true), _ -> {});
     }
     tidier.step(nowNanos);
-    if (!closed) {
-      withdrawals.step(nowNanos);
-    }
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();

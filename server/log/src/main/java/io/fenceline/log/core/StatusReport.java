@@ -54,6 +54,7 @@ public final class StatusReport {
             .setHoldsStage(ledger.holds().stage())
             .setOpenHolds(ledger.holds().count())
             .setOldestHoldMicros(ledger.holds().oldestMicros())
+            .setOldestConnectorsHoldMicros(ledger.holds().oldestOfConnectorsMicros())
             .setRegistryVersion(ledger.registry().version());
     ledger
         .time()

@@ -14,6 +14,7 @@ import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.receipt.HoldStep;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,8 @@ public final class OpenHolds {
 
   private static final int FIRST_VERSION_OF_TWINS = 6;
 
+  private static final int LOOKED_AT_ONCE = 200;
+
   private final Rows rows;
   private final HeadRow.Builder head;
   private final HoldIndex ofApps = new HoldIndex();
@@ -41,6 +44,9 @@ public final class OpenHolds {
   private long leastId;
 
   private @Nullable Hold oldest;
+
+  /** No open hold of a connector has a lower id. */
+  private long leastOfConnectors;
 
   /** The bytes of the largest hold that was placed or listed since none was open. Not stored. */
   private int largestBytes;
@@ -74,6 +80,26 @@ public final class OpenHolds {
       leastId = oldest.getId();
     }
     return oldest.getPlacedMicros();
+  }
+
+  /**
+   * When the oldest hold of a connector was placed, or 0. One call reads past a page of other holds
+   * at most, and the next goes on from there.
+   */
+  public long oldestOfConnectorsMicros() {
+    for (int read = 0; count() > 0 && read < LOOKED_AT_ONCE; read++) {
+      List<Hold> next = from(leastOfConnectors, 1);
+      if (next.isEmpty()) {
+        break;
+      }
+      Hold hold = next.getFirst();
+      leastOfConnectors = hold.getId();
+      if (HoldStep.OF_CONNECTORS.contains(hold.getCaseReference()) && !hold.getBar()) {
+        return hold.getPlacedMicros();
+      }
+      leastOfConnectors++;
+    }
+    return 0;
   }
 
   /** The stage never goes back. */
@@ -132,7 +158,9 @@ public final class OpenHolds {
     var _ = rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), page.getLimit() + 1);
   }
 
-  /** A withdrawal's day must not be counted from a time that is too early. */
+  /**
+   * Only a leader of an earlier release reads this time, but every node must store the same row.
+   */
   Hold timed(Hold hold, Moment accepted) {
     return RowsVersion.entries(head) >= FIRST_VERSION_OF_PLACED_BY
             && HoldIndex.isWithdrawal(HoldIndex.of(hold))

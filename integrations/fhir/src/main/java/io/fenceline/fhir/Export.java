@@ -41,9 +41,16 @@ record Export(
 
   /** Whether it seems older than an export of that {@link #age}, by the times that both have. */
   boolean predates(Version other) {
-    return (began != null && other.updated() != null)
-        ? began.isBefore(other.updated()) && newest.isBefore(other.updated())
-        : asOf().isBefore(other.dated().first()) && newest.isBefore(other.dated().first());
+    Instant theirs = other.written();
+    if (began == null && other.dated().first().isBefore(theirs)) {
+      theirs = other.dated().first();
+    }
+    return asOf().isBefore(theirs) && newest.isBefore(theirs);
+  }
+
+  /** Files that are no whole export may be of any ages, so only a version's own time says how old it is. */
+  Export asOld(Version version) {
+    return new Export(began, isSworn, version.written(), isPaged, showsDeletions, covers);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.fenceline.log.intake;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -34,6 +37,9 @@ final class NewApps {
 
     /** With those of its requests that have no answer yet. */
     int named;
+
+    /** The new apps of those requests. However many name an app, it counts once. */
+    final Multiset<String> unanswered = HashMultiset.create();
 
     boolean reported;
 
@@ -73,14 +79,19 @@ final class NewApps {
       day = new Day(nowNanos, Math.ceilDiv(room.getAsInt(), PARTS));
       days.put(token, day);
     }
-    if (day.named + fresh.size() > day.allowed) {
-      reply.accept(Reply.newBuilder().setRejection(refusal(token, day, fresh.size())).build());
+    int more = Sets.difference(fresh, day.unanswered.elementSet()).size();
+    if (day.named + more > day.allowed) {
+      reply.accept(Reply.newBuilder().setRejection(refusal(token, day, more)).build());
       return null;
     }
-    day.named += fresh.size();
+    day.named += more;
+    day.unanswered.addAll(fresh);
     Day charged = day;
     return answer -> {
-      charged.named -= (int) fresh.stream().filter(isNumbered.negate()).count();
+      for (String app : fresh) {
+        boolean wasLast = charged.unanswered.remove(app, 1) == 1;
+        charged.named -= wasLast && !isNumbered.test(app) ? 1 : 0;
+      }
       reply.accept(answer);
     };
   }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** A cluster whose log nodes and agents all run on this machine, in the background. */
@@ -153,6 +154,7 @@ public final class LocalCluster {
       return "";
     }
     List<String> waiting = new ArrayList<>(hosts());
+    waiting.removeAll(Objects.requireNonNullElse(status.setAside(), List.of()));
     status.hosts().stream()
         .filter(host -> !host.leaseExpired() && host.millisSinceRenewal() < 1_000)
         .forEach(host -> waiting.remove(host.host()));

@@ -45,6 +45,17 @@ class SetAsideIT extends OnLocalCluster {
     }
   }
 
+  @Test
+  void aClusterComesUpWithAHostThatIsSetAside() throws Exception {
+    shell.ok("host set-aside local");
+    shell.ok("down");
+
+    shell.ok("up");
+
+    assertThat(shell.ok("status").out()).contains("SET ASIDE: local.");
+    shell.ok("host readmit local");
+  }
+
   private static Ticket grant(String patient) {
     return Ticket.parse(FencelineClient.await(client.grant(Grant.of(patient, "sleep", "labs"))));
   }

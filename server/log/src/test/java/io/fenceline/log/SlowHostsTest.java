@@ -82,15 +82,24 @@ class SlowHostsTest extends OnOneNode {
   }
 
   @Test
-  void aHostThatIsSetAsideJoinsWithNoNewTable() {
+  void aHostThatIsSetAsideJoinsButGetsNoLeaseAndHoldsNoReceipt() {
+    OneNode.Agent slow = fleet.getLast();
     setAside("operator");
-    OneNode.Agent rebooted = node.connect("h2", 99, 1);
-    rebooted.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
-    assertThat(node.core.ownStatus().getHostsList()).hasSize(3);
+    renewFor(5_000);
 
-    setAside("");
-    rebooted.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
-    assertThat(node.core.ownStatus().getHostsList()).hasSize(4);
+    OneNode.Agent restarted = node.connect("h2", 3, 2);
+    OneNode.Agent rebooted = node.connect("h2", 99, 1);
+    for (OneNode.Agent agent : List.of(restarted, rebooted)) {
+      agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+      agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+      agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
+      node.pass(100);
+
+      assertThat(agent.heard(ToAgent::hasRoster, ToAgent::getRoster).getLast().getIncarnation())
+          .isEqualTo(agent.equals(restarted) ? 2 : 1);
+      assertThat(leases(agent)).isZero();
+      assertThat(node.sealOf(revokeWithout(slow))).isPresent();
+    }
   }
 
   private void setAside(String by) {

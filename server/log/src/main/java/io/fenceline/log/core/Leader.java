@@ -224,10 +224,6 @@ final class Leader {
   /** A Join or an Amend. The agent sends it again if nothing comes of it. */
   void amend(AgentMessage message) {
     TableKey table = TableKey.of(message);
-    // Receipts wait for a host that joins as if it had a lease.
-    if (message.getMessage().hasJoin() && ledger.isSetAside(table.host())) {
-      return;
-    }
     if (amending.add(table)) {
       propose(LogEntry.newBuilder().setRegistry(message), _ -> amending.remove(table));
     }

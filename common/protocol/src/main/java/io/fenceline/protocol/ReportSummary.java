@@ -17,7 +17,8 @@ public final class ReportSummary {
   private long lastThrough;
 
   public static boolean isClean(Report report) {
-    return report.getLaggardsCount() + report.getSilentCount() + report.getOpenWorkCount() == 0;
+    return report.getLaggardsCount() + report.getSilentCount() + report.getOpenWorkCount() == 0
+        && !report.getUnleased();
   }
 
   /** Adds the report if it is clean, and says whether it was. */

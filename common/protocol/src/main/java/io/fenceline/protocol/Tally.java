@@ -74,6 +74,9 @@ public final class Tally {
     /** The roster under which it is in the list, or -1. */
     private long listedRoster = -1;
 
+    /** It was late with its last revoke, so the next one's summary does not wait for it. */
+    private boolean slow;
+
     private boolean gone;
     private boolean merged;
     private boolean passed;
@@ -149,6 +152,9 @@ public final class Tally {
     }
     if (seat.through == answered && report.getThrough() > answered) {
       atAnswered--;
+    }
+    if (isListed(seat) && report.getThrough() > seat.through) {
+      seat.slow = report.getThrough() <= due.get();
     }
     seat.turned |= !seat.clean || seat.roster != report.getRosterVersion();
     seat.report = report;
@@ -327,6 +333,7 @@ public final class Tally {
   private boolean merges(Seat seat, long least, long leastAnswer) {
     return isListed(seat)
         && seat.clean
+        && !seat.slow
         && seat.through >= least
         && seat.acknowledged >= leastAnswer
         && Math.max(seat.through, seat.acknowledged) <= position.getAsLong()

@@ -106,6 +106,11 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     redial.tend(System.nanoTime());
   }
 
+  /** See {@link Redial#setFeedersFallShort}. */
+  void setNeedsLogNode(boolean now, boolean far) {
+    redial.setFeedersFallShort(now, far);
+  }
+
   private List<Link> open() {
     return Arrays.stream(links).filter(Objects::nonNull).toList();
   }

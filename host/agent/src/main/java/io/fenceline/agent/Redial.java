@@ -2,6 +2,7 @@ package io.fenceline.agent;
 
 import io.fenceline.protocol.AgentLinkTimings;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -11,11 +12,11 @@ import java.util.stream.IntStream;
  * and the others only slowly once one has answered, so that a fleet's return costs the log about
  * one handshake an agent.
  *
- * <p>An agent with feeders dials the log's nodes only while no feeder serves it, or to renew its
- * credential. In an election that is true of the whole fleet, whose handshakes would cause the next
- * election. So while any of its feeders answers, it dials the log at random times, which are
- * further apart in a larger fleet. Meanwhile it knocks at the nodes, and at once dials one that has
- * a leader and room for it.
+ * <p>An agent with feeders dials the log's nodes only while no feeder serves it in time, or to
+ * renew its credential. In an election that is true of the whole fleet, whose handshakes would
+ * cause the next election. So while any of its feeders answers, it dials the log at random times,
+ * which are further apart in a larger fleet. Meanwhile it knocks at the nodes, and at once dials
+ * one that has a leader and room for it.
  */
 final class Redial {
   private static final long MILLIS = 1_000_000;
@@ -58,6 +59,14 @@ final class Redial {
 
   private static final long KNOCK_GAP_NANOS = 200 * MILLIS;
 
+  /** One node lets in the hosts of so many feeders within a second, so they need not queue. */
+  private static final int FEEDERS_OF_A_SMALL_FLEET = 5;
+
+  /** An election is over by then. The wait doubles while no node has the majority. */
+  private static final long FIRST_STAY_NANOS = 750 * MILLIS;
+
+  private static final long LONGEST_STAY_NANOS = 6_000 * MILLIS;
+
   /** Opens and closes connections. Either call may report {@link #ended} before it returns. */
   interface Dialler {
     void dial(int node);
@@ -93,6 +102,10 @@ final class Redial {
 
   private final int feeders;
   private final long fallbackSpreadNanos;
+  private final boolean smallFleet;
+  private boolean feedersFallShort;
+  private long strandedNanos;
+  private long stayNanos = FIRST_STAY_NANOS;
   private long fallbackAtNanos;
   private long fedNanos;
   private long knockedNanos;
@@ -112,6 +125,7 @@ final class Redial {
   /** The first few nodes may be feeders, which are this agent's share of the fleet's. */
   Redial(int nodes, int feeders, int fleetFeeders, Dialler dialler, RandomGenerator random) {
     fallbackSpreadNanos = fleetFeeders * FALLBACK_SPREAD_PER_FEEDER_NANOS;
+    smallFleet = fleetFeeders <= FEEDERS_OF_A_SMALL_FLEET;
     this.feeders = feeders;
     this.dialler = dialler;
     this.random = random;
@@ -151,6 +165,15 @@ final class Redial {
     searching[node] = false;
   }
 
+  /**
+   * Heartbeats do not show that leases come through a feeder in time, so the agent says that.
+   *
+   * @param far a link to the log must be ready beforehand, which only a small fleet can afford
+   */
+  void setFeedersFallShort(boolean now, boolean far) {
+    feedersFallShort = now || (far && smallFleet);
+  }
+
   /** An attempt that ends by itself was refused: the network is there, and that node is not. */
   void ended(int node) {
     failedEarly |= searching[node] && isUnanswered(node);
@@ -187,9 +210,43 @@ final class Redial {
     if (!needsLogNode(nowNanos)) {
       stopKnocking();
     } else if (nowNanos - knockedNanos >= KNOCK_GAP_NANOS) {
+      int node = feeders + Math.floorMod(turn + knocks++, phases.length - feeders);
+      // A knock costs two round trips, which a far host's lease cannot spare.
+      if (smallFleet && !knocking && areFeedersStalled(nowNanos)) {
+        welcomed(node, nowNanos);
+      } else {
+        dialler.knock(node);
+      }
       knocking = true;
       knockedNanos = nowNanos;
-      dialler.knock(feeders + Math.floorMod(turn + knocks++, phases.length - feeders));
+    }
+  }
+
+  /** Whether they have fallen silent, where an election would have them say so. */
+  private boolean areFeedersStalled(long nowNanos) {
+    return nowNanos - fedNanos > FEEDER_STALLED_NANOS
+        && IntStream.range(0, feeders).anyMatch(node -> phases[node] == Phase.UP)
+        && IntStream.range(0, feeders).noneMatch(node -> phases[node] == Phase.UP && noQuorum[node])
+        && IntStream.range(feeders, phases.length).allMatch(node -> phases[node] == Phase.IDLE);
+  }
+
+  /**
+   * A log has three nodes at least, unless it is a trial. With fewer addresses, one may be a
+   * balancer's, and lead to a node with the majority if it is dialled again.
+   */
+  private void leaveIfStranded(long nowNanos) {
+    List<Integer> stranded =
+        IntStream.range(feeders, phases.length)
+            .filter(node -> phases[node] == Phase.UP && noQuorum[node])
+            .boxed()
+            .toList();
+    if (isServed() || stranded.isEmpty()) {
+      strandedNanos = nowNanos;
+      stayNanos = isServed() ? FIRST_STAY_NANOS : stayNanos;
+    } else if (nowNanos - strandedNanos > jitter * stayNanos) {
+      stayNanos = Math.min(2 * stayNanos, LONGEST_STAY_NANOS);
+      stranded.forEach(this::hangUp);
+      failedEarly = true;
     }
   }
 
@@ -202,7 +259,7 @@ final class Redial {
 
   private boolean needsLogNode(long nowNanos) {
     return feeders > 0
-        && nowNanos - fedNanos > FEEDER_STALLED_NANOS
+        && (feedersFallShort || nowNanos - fedNanos > FEEDER_STALLED_NANOS)
         && IntStream.range(feeders, phases.length).noneMatch(node -> isPromising(node, nowNanos));
   }
 
@@ -227,7 +284,7 @@ final class Redial {
     }
     tendedNanos = nowNanos;
     visiting &= nowNanos - visitedNanos < VISIT_NANOS;
-    unservedNanos = started && isServedBy(feeders) ? unservedNanos : nowNanos;
+    unservedNanos = started && isServedBy(feeders) && !feedersFallShort ? unservedNanos : nowNanos;
     if (!started || isServedBy(feeders)) {
       postponeFallback(nowNanos);
     }
@@ -240,6 +297,9 @@ final class Redial {
       } else if (phases[node] == Phase.UP && nowNanos - sinceNanos[node] > silenceNanos) {
         hangUp(node);
       }
+    }
+    if (phases.length - feeders < 3) {
+      leaveIfStranded(nowNanos);
     }
     knockIfUnserved(!started || paused, nowNanos);
     started = true;

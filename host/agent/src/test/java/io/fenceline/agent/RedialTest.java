@@ -236,6 +236,60 @@ class RedialTest {
   }
 
   @Test
+  void feedersThatSendHeartbeatsAndNoLeasesCostOneLinkToTheLogWhileThatLasts() {
+    Network network = new Network(FEEDERS + 3, 40, 1);
+    network.run(10_000);
+    network.dialsAtMillis.clear();
+    network.logHasRoom = true;
+
+    network.redial.setFeedersFallShort(true, false);
+    network.run(100);
+    assertThat(network.up()).isEqualTo(FEEDERS + 1);
+    network.run(30_000);
+    assertThat(network.up()).isEqualTo(FEEDERS + 1);
+    assertThat(network.dialsAtMillis).hasSize(1);
+
+    network.redial.setFeedersFallShort(false, false);
+    network.run(6_000);
+    assertThat(network.up()).isEqualTo(FEEDERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "40,0"})
+  void aFarHostKeepsALinkToTheLogReadyUnlessItsFleetIsLarge(int fleetFeeders, int links) {
+    Network network = new Network(FEEDERS + 3, fleetFeeders, 1);
+    network.logHasRoom = true;
+    network.redial.setFeedersFallShort(false, true);
+    network.run(30_000);
+    assertThat(network.up()).isEqualTo(FEEDERS + links);
+  }
+
+  @Test
+  void aHostOfASmallFleetDoesNotQueueWhenItsFeedersStall() {
+    Network network = new Network(FEEDERS + 3, FEEDERS, 1);
+    network.run(10_000);
+    Arrays.fill(network.answersAtMillis, Long.MAX_VALUE);
+    network.run(750);
+    assertThat(network.up()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aBalancerIsDialledAgainWhileItsNodeLacksTheMajority(int addresses) {
+    Network network = new Network(addresses, 1);
+    network.run(10_000);
+    network.dialsAtMillis.clear();
+    IntStream.range(0, addresses).forEach(node -> network.redial.toldInTouch(node, false));
+
+    network.run(450);
+    assertThat(network.dialsAtMillis).as("in an election").isEmpty();
+    network.run(700);
+    assertThat(network.dialsAtMillis).isNotEmpty();
+    network.run(60_000);
+    assertThat(network.dialsAtMillis).as("in an outage").hasSizeLessThan(20 * addresses);
+  }
+
+  @Test
   void aLinkThatStaysSilentIsReplacedInTheEnd() {
     Network network = new Network(FEEDERS + 3, 40, 1);
     network.run(10_000);

@@ -364,11 +364,20 @@ class SealsTest extends OnOneNode {
   }
 
   @Test
+  void anAgentWhoseLagLeavesItAUsefulLeaseGetsOne() {
+    var a = host("a", 1);
+    node.revoke(LABS);
+    node.pass(1_900);
+    renew(a, 0, 0);
+    assertThat(a.heard(ToAgent::hasLease, ToAgent::getLease)).hasSize(1);
+  }
+
+  @Test
   void anAgentThatLagsOrWasReplacedGetsNoLease() {
     var a = host("a", 1);
     renew(a, 0, 0);
     node.revoke(LABS);
-    node.pass(1_100);
+    node.pass(2_100);
     renew(a, 0, 0);
     renew(a, 1, 12345);
     node.connect("a", 1, 2).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A storm on machines that are short of CPU, none of which has failed. */
@@ -98,6 +99,57 @@ class ParentsTest {
     fleet.storm(3);
 
     assertThat(fleet.fed).isNotEmpty().doesNotContainAnyElementsOf(slow.connections());
+  }
+
+  /** The delay is all that is wrong, and it grows over two seconds. */
+  @ParameterizedTest
+  @CsvSource({"0,550", "0,700", "3,550", "3,700"})
+  void aFarHostKeepsItsLeaseInAStorm(int feeders, long eachWayMillis) {
+    Fleet fleet = new Fleet(1, 4, feeders);
+    Host far = fleet.world.hosts.getFirst();
+    for (int step = 0; step < 10; step++) {
+      long delayNanos = eachWayMillis * MILLIS * (step + 1) / 10;
+      fleet.time.after(
+          step * 200L * MILLIS,
+          () ->
+              fleet.world.network.disturb(
+                  (from, to) -> from.equals(far.machine) || to.equals(far.machine),
+                  delayNanos,
+                  60 * SECONDS));
+    }
+    List<Long> leftMillis = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      fleet.time.after(i * 100L * MILLIS, () -> leftMillis.add(leaseLeftMillis(far)));
+    }
+
+    fleet.storm(15);
+
+    assertThat(leftMillis).hasSize(150).allMatch(left -> left > 0);
+  }
+
+  @Test
+  void aHostThatTrailsByMoreThanALeaseIsFencedAndThenDelaysNoReceipt() {
+    Fleet fleet = new Fleet(1, 4, 0);
+    Host far = fleet.world.hosts.getFirst();
+    for (int step = 0; step < 40; step++) {
+      long delayNanos = (step + 1) * 100L * MILLIS;
+      fleet.time.after(
+          step * 200L * MILLIS,
+          () ->
+              fleet.world.network.disturb(
+                  (_, to) -> to.equals(far.machine), delayNanos, 60 * SECONDS));
+    }
+    fleet.storm(15);
+    long began = fleet.time.now();
+
+    fleet.storm(1);
+
+    assertThat(leaseLeftMillis(far)).isZero();
+    assertThat(fleet.time.now() - began).isLessThan(1_300 * MILLIS);
+  }
+
+  private static long leaseLeftMillis(Host host) {
+    return host.agent().core.status().leaseMillisLeft();
   }
 
   private static final class Fleet {

@@ -21,6 +21,7 @@ import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.TablePart;
@@ -269,7 +270,7 @@ public final class AgentCore {
     guards.setRoster(roster);
     amendAtNanos = LONG_AGO;
     if (isJoined() && !wasJoined) {
-      nodes.answered();
+      nodes.answered(0);
       askAgain();
     }
   }
@@ -280,7 +281,10 @@ public final class AgentCore {
     }
     boolean wasFaulty = !lease.clockFault().isEmpty();
     lease.granted(granted, now);
-    nodes.answered();
+    // If a log node's leases are late, so is the log, and no move would help.
+    if (lease.isTimely(now - granted.getRequest()) || !nodes.isFeeder(node)) {
+      nodes.answered(now - granted.getRequest());
+    }
     if (wasFaulty == lease.clockFault().isEmpty()) {
       table.setState(wasFaulty ? Table.State.SERVING : Table.State.CLOCK_FAULT);
       guards.wakeAll(now);
@@ -310,7 +314,11 @@ public final class AgentCore {
       if (inTouch && isTimeToRenew(now)) {
         reporter.owe(nodes.primary());
       }
-      due = Math.min(due, reporter.step(guards.report(roster.getVersion(), sealedThrough), now));
+      Report report = guards.report(roster.getVersion(), sealedThrough);
+      if (lease.isDenied(now)) {
+        report = report.toBuilder().setUnleased(true).build();
+      }
+      due = Math.min(due, reporter.step(report, now));
     }
     if (inTouch && !hasStopped()) {
       due = Math.min(due, talk(now));
@@ -390,6 +398,7 @@ public final class AgentCore {
   private void chooseParents(long now) {
     int primary = nodes.primary();
     int backup = nodes.backup();
+    nodes.setPressed(isPressed(now));
     if (nodes.choose(now, Math.min(primaryPosition, table.position()))) {
       unsubscribe(primary);
       subscribe(now);
@@ -401,6 +410,21 @@ public final class AgentCore {
       outbox.send(nodes.backup(), subscription(true).build());
     }
     keepPathsApart(now);
+  }
+
+  private boolean isPressed(long now) {
+    return leaving == null && lease.isLate(now);
+  }
+
+  /** Whether it wants a link to a log node, although a feeder may still send heartbeats. */
+  public boolean needsLogNode() {
+    long now = clock.bootNanos();
+    return isPressed(now) || nodes.outrunsFeeders(now);
+  }
+
+  /** Whether it is too far from the log to open a link within what a failure leaves of a lease. */
+  public boolean isFar() {
+    return lease.comesFromAfar();
   }
 
   /** Two feeders that have the same log node would stall together. */

@@ -17,6 +17,15 @@ import java.util.Locale;
 final class AgentLease {
   private static final int MAX_OUTSTANDING = 32;
 
+  /** Four renewals. An election is over by then, and there is time left to open another path. */
+  private static final long LATE_NANOS = 1_000 * Times.MILLIS;
+
+  /** A new link takes about six round trips, which from here on a lease has no room for. */
+  private static final long FAR_NANOS = 300 * Times.MILLIS;
+
+  /** So many slow leases in a row are no accident. */
+  private static final int FAR_AFTER = 8;
+
   /** A request's name is the clock's reading when it was made. */
   private record Request(long askedNanos, long position) {}
 
@@ -29,6 +38,8 @@ final class AgentLease {
   private long askedNanos = Times.LONG_AGO;
   private long renewAtNanos = Times.LONG_AGO;
   private boolean needsHolds;
+  private int unanswered;
+  private int slowInARow;
 
   AgentLease(Stagger stagger) {
     this.stagger = stagger;
@@ -54,6 +65,25 @@ final class AgentLease {
 
   long leftNanos(long nowNanos) {
     return clockFault().isEmpty() ? Math.max(0, askedNanos + terms.leaseNanos() - nowNanos) : 0;
+  }
+
+  /** Whether it still runs, but has gone unrenewed for longer than a healthy path needs. */
+  boolean isLate(long nowNanos) {
+    return nowNanos - askedNanos > LATE_NANOS && leftNanos(nowNanos) > 0;
+  }
+
+  /** Whether a lease that took so long to come leaves enough of itself to work under. */
+  boolean isTimely(long tookNanos) {
+    return tookNanos < terms.leaseNanos() - LATE_NANOS;
+  }
+
+  /** Whether it has asked in vain for longer than a lease, while a parent was in touch. */
+  boolean isDenied(long nowNanos) {
+    return unanswered > LinkTimings.RENEWALS_PER_LEASE && leftNanos(nowNanos) == 0;
+  }
+
+  boolean comesFromAfar() {
+    return slowInARow == FAR_AFTER;
   }
 
   String clockFault() {
@@ -82,6 +112,7 @@ final class AgentLease {
 
   Renew.Builder request(long nowNanos, long position, long digest) {
     append(requests, new Request(nowNanos, position));
+    unanswered = Math.min(unanswered + 1, MAX_OUTSTANDING);
     renewAtNanos = stagger.nextBeat(nowNanos, terms.leaseNanos() / LinkTimings.RENEWALS_PER_LEASE);
     return Renew.newBuilder().setRequest(nowNanos).setPosition(position).setDigest(digest);
   }
@@ -98,6 +129,9 @@ final class AgentLease {
           clockCheck.sample(
               lease.getClockId(), request.askedNanos(), lease.getClockNanos(), nowNanos);
         }
+        unanswered = 0;
+        slowInARow =
+            nowNanos - request.askedNanos() > FAR_NANOS ? Math.min(slowInARow + 1, FAR_AFTER) : 0;
         needsHolds |= lease.getNeedsHolds();
         append(notYetUsable, lease);
         return;

@@ -146,6 +146,9 @@ final class Nodes {
   private int unansweredNodes;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
+  /** Leases are late, so no time may be spent on trying feeders or waiting for them. */
+  private boolean pressed;
+
   /** The first few may be feeders, in order of preference. The log's nodes are then a fallback. */
   Nodes(int count, int feeders, Stagger stagger) {
     this.feeders = feeders;
@@ -231,7 +234,7 @@ final class Nodes {
         state.getPosition() >= (speaker.introduced ? speaker.tableAtLastState : tablePosition);
     speaker.tableAtLastState = tablePosition;
     boolean returned = state.getInTouch() && !(speaker.introduced && speaker.state.getInTouch());
-    if (returned && expectsFeeder && !isFeeder(node) && !feedersJustDied(speaker.heardNanos)) {
+    if (returned && expectsFeeder && !isFeeder(node) && !isInAHurry(speaker.heardNanos)) {
       speaker.busyUntilNanos =
           Math.max(speaker.busyUntilNanos, speaker.heardNanos + FALLBACK_NANOS);
     }
@@ -257,6 +260,16 @@ final class Nodes {
           Math.max(
               newestTerm, node.introduced && node.state.getInTouch() ? node.state.getTerm() : 0);
     }
+  }
+
+  private boolean isInAHurry(long nowNanos) {
+    return feedersJustDied(nowNanos) || (pressed && !feedersLackTheLog());
+  }
+
+  /** They then say so, and return as soon as the log does. */
+  private boolean feedersLackTheLog() {
+    return nodes.subList(0, feeders).stream()
+        .noneMatch(feeder -> feeder.introduced && feeder.state.getInTouch());
   }
 
   /** Then there was no outage of the log for them to return from, and the lease is running out. */
@@ -308,10 +321,23 @@ final class Nodes {
     unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
   }
 
-  void answered() {
+  /** A far host allows its next parent the time that this one has needed. */
+  void answered(long tookNanos) {
     unansweredNodes = 0;
     unansweredSinceNanos = NEVER;
-    timeoutNanos = FIRST_TIMEOUT_NANOS;
+    timeoutNanos = Math.clamp(tookNanos * 3 / 2, FIRST_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+  }
+
+  void setPressed(boolean value) {
+    pressed = value;
+  }
+
+  /** Whether it relies on a log node, and its feeders trail that. */
+  boolean outrunsFeeders(long nowNanos) {
+    return primary != null
+        && !isFeeder(primary.number)
+        && nodes.subList(0, feeders).stream()
+            .noneMatch(feeder -> feeder.inTouch(nowNanos) && feeder.caughtUp);
   }
 
   /** Picks the primary; true if it is another one now. */
@@ -501,6 +527,7 @@ final class Nodes {
             // turn.
             Comparator.<Node>comparingLong(node -> -Math.max(nowNanos, node.avoidUntilNanos))
                 .thenComparingLong(node -> node.state.getTerm())
+                .thenComparing(node -> failing && pressed && !isFeeder(node.number))
                 .thenComparing(node -> failing && node.equals(backup))
                 .thenComparing(node -> isPreferred(node, nowNanos))
                 .thenComparing(node -> isFeeder(node.number))

@@ -24,7 +24,13 @@ final class Renewer {
   /** A renewal is routine if the host has missed none. */
   private static final long ROUTINE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /**
+   * A host's lag shows here with its request's way back, so it is the time that a lease would need
+   * to become usable there. A host is turned down only if that leaves less than this of a lease.
+   */
+  private static final long USEFUL_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+  private static final long LEAST_ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Asked(int incarnation, long request) {}
 
@@ -63,7 +69,7 @@ final class Renewer {
     if (contradicts) {
       table.trouble("its table holds another history");
     } else if (renew.getPosition() < dueAtAgents.get()) {
-      table.trouble("its table is more than a second behind the log");
+      table.trouble("its table is too far behind the log for a lease");
     } else {
       table.trouble(renew.getTrouble());
       table.deadlineKills(renew.getDeadlineKills());
@@ -79,8 +85,13 @@ final class Renewer {
       return false;
     }
     lastRenewalsNanos = nowNanos;
-    dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS + 2 * commitNanos, nowNanos);
+    dueAtAgents.advance(ledger.position(), allowedLagNanos() + 2 * commitNanos, nowNanos);
     return true;
+  }
+
+  private long allowedLagNanos() {
+    long leaseNanos = ledger.founded() ? ledger.terms().leaseNanos() : 0;
+    return Math.max(LEAST_ALLOWED_LAG_NANOS, leaseNanos - USEFUL_LEASE_NANOS);
   }
 
   long nanosUntilDue(long nowNanos) {

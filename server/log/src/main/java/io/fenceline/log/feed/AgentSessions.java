@@ -183,15 +183,20 @@ public final class AgentSessions {
       fedElsewhere.set(table.getNumber());
     }
     for (Session session : fed) {
-      if (!session.link.writable()) {
+      if (session.handedTo != null && session.link instanceof ChildLink child) {
+        if (child.writable()) {
+          child.feeder.sendLease(child, shared, incarnation, request, table.getVersion());
+        }
         continue;
       }
-      if (session.handedTo != null && session.link instanceof ChildLink child) {
-        child.feeder.sendLease(child, shared, incarnation, request, table.getVersion());
-      } else {
-        Lease.Builder lease = shared.toBuilder().setIncarnation(incarnation).setRequest(request);
-        lease.setRosterVersion(table.getVersion());
-        tell(session, Framing.frame(ToAgent.newBuilder().setLease(lease).build()), false);
+      Lease.Builder lease = shared.toBuilder().setIncarnation(incarnation).setRequest(request);
+      lease.setRosterVersion(table.getVersion());
+      byte[] frame = Framing.frame(ToAgent.newBuilder().setLease(lease).build());
+      if (session.link.writable()) {
+        tell(session, frame, false);
+      } else if (session.subscriber != null) {
+        // Feeds take whatever room a full link gets, so a lease must go with one or never.
+        session.subscriber.oweLease(frame);
       }
     }
   }

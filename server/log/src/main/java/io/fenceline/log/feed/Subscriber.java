@@ -29,6 +29,7 @@ final class Subscriber {
   private final Subscribe request;
   private final List<byte[]> held = new ArrayList<>();
   private int heldBytes;
+  private byte @Nullable [] owedLease;
   private Extent sent;
 
   /** Set while it takes the live feed. */
@@ -111,12 +112,21 @@ final class Subscriber {
     sent = reached;
   }
 
+  /** Keeps a lease for which the link has no room, in place of any earlier one. */
+  void oweLease(byte[] frame) {
+    owedLease = frame;
+  }
+
   int heldBytes() {
     return heldBytes;
   }
 
   void flush() {
     if (!held.isEmpty()) {
+      if (owedLease != null) {
+        held.add(owedLease);
+        owedLease = null;
+      }
       link.send(held);
       held.clear();
       heldBytes = 0;

@@ -47,6 +47,12 @@ public final class Issuers {
     return post("/v1/sign-ins", Map.of("token", issuersToken, "attempt", attempt), SignIn.class);
   }
 
+  /** The same at the issuer of this name, for a token that several would take. */
+  public CompletableFuture<SignIn> signIn(String issuer, String issuersToken, String attempt) {
+    var body = Map.of("issuer", issuer, "token", issuersToken, "attempt", attempt);
+    return post("/v1/sign-ins", body, SignIn.class);
+  }
+
   /** Begins a person's sign-in. The issuer's name is needed only if people have several. */
   public CompletableFuture<SignIn.Device> begin(@Nullable String issuer) {
     Map<String, String> body = issuer == null ? Map.of() : Map.of("issuer", issuer);

@@ -1,33 +1,26 @@
 package io.fenceline.oidc;
 
-import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
-import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.InstantSource;
 import java.util.Date;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Verifies one issuer's bearer tokens, and follows its keys. Any thread may call it. */
-public final class IssuerTokens implements Closeable {
+public final class IssuerTokens {
   public static final int MAX_KEY_SET_BYTES = 1 << 20;
-  private static final int FETCH_PAUSE_MILLIS = 1_000;
+
+  /** RFC 7515 lets each begin with {@code application/}. */
+  private static final Pattern TYPES = Pattern.compile("(?i)(application/)?(at\\+)?jwt");
 
   /** The token is not the issuer's, has expired, or is meant for another server. */
   public static class Invalid extends Exception {
@@ -47,10 +40,9 @@ public final class IssuerTokens implements Closeable {
     }
   }
 
-  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-  private final JWKSource<SecurityContext> source;
+  private final IssuerKeys keys;
+  private final DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier;
   private final InstantSource clock;
-  private volatile boolean issuerAnswers;
 
   /** It fetches nothing until the first token comes. */
   public IssuerTokens(
@@ -58,28 +50,8 @@ public final class IssuerTokens implements Closeable {
       throws IOException {
     this.clock = clock;
     requireSecure("the issuer's keys", keys);
-    ResourceRetriever watched =
-        url -> {
-          try {
-            Resource fetched = web.retrieveResource(url);
-            issuerAnswers = true;
-            return fetched;
-          } catch (IOException e) {
-            issuerAnswers = false;
-            throw e;
-          }
-        };
-    source =
-        JWKSourceBuilder.<SecurityContext>create(keys.toURL(), watched)
-            .outageTolerant(true)
-            .rateLimited(FETCH_PAUSE_MILLIS)
-            .build();
-    processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, source));
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    processor.setJWTClaimsSetVerifier(
+    this.keys = new IssuerKeys(keys.toURL(), web, System::nanoTime);
+    claimsVerifier =
         new DefaultJWTClaimsVerifier<>(
             audience, new JWTClaimsSet.Builder().issuer(issuer).build(), Set.of("exp")) {
           @Override
@@ -87,14 +59,15 @@ public final class IssuerTokens implements Closeable {
           protected Date currentTime() {
             return Date.from(clock.instant());
           }
-        });
+        };
   }
 
   /** Throws an {@link IllegalArgumentException} if someone on the way could forge the answer. */
   public static void requireSecure(String what, URI address) {
     boolean isLocal =
         "http".equals(address.getScheme())
-            && Set.of("localhost", "127.0.0.1").contains(String.valueOf(address.getHost()));
+            && Set.of("localhost", "127.0.0.1", "[::1]")
+                .contains(String.valueOf(address.getHost()));
     if (!isLocal && !"https".equals(address.getScheme())) {
       throw new IllegalArgumentException(
           what + " must come by https, or from loopback, unlike " + address);
@@ -106,18 +79,17 @@ public final class IssuerTokens implements Closeable {
    * token.
    */
   public JWTClaimsSet verify(String token) throws Invalid, IOException {
+    SignedJWT signed = parse(token);
+    JOSEObjectType type = signed.getHeader().getType();
+    if (type != null && !TYPES.matcher(type.getType()).matches()) {
+      throw new Invalid("its 'typ' is neither JWT nor at+jwt");
+    }
+    requireSignature(signed);
     JWTClaimsSet claims;
     try {
-      claims = processor.process(token, null);
-    } catch (RateLimitReachedException e) {
-      // The keys have just been asked for.
-      if (issuerAnswers) {
-        throw new NoSuchKeyYet();
-      }
-      throw new IOException("the last request for them failed", e);
-    } catch (KeySourceException e) {
-      throw new IOException(e.getMessage(), e);
-    } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {
+      claims = signed.getJWTClaimsSet();
+      claimsVerifier.verify(claims, null);
+    } catch (ParseException | BadJOSEException e) {
       throw new Invalid(e);
     }
     // The verifier allows a minute for the clocks' difference.
@@ -130,8 +102,43 @@ public final class IssuerTokens implements Closeable {
     return claims;
   }
 
-  @Override
-  public void close() throws IOException {
-    ((Closeable) source).close();
+  /** Reads a token and its claims, and believes none of it. */
+  public static SignedJWT parse(String token) throws Invalid {
+    try {
+      SignedJWT signed = SignedJWT.parse(token);
+      var _ = signed.getJWTClaimsSet();
+      return signed;
+    } catch (ParseException | RuntimeException _) {
+      // The library fails in other ways on some input, such as a header that is the JSON null.
+      throw new Invalid("it is not a signed JSON Web Token");
+    }
+  }
+
+  /** An issuer may give a new key no id, or that of the key which it replaces. */
+  private void requireSignature(SignedJWT token) throws Invalid, IOException {
+    IssuerKeys.Copy known = keys.current();
+    if (isSigned(token, known)) {
+      return;
+    }
+    boolean isOfAnotherKey = Signatures.candidates(token.getHeader(), known.keys()).isEmpty();
+    IssuerKeys.Copy newer = null;
+    try {
+      newer = keys.newerThan(known);
+    } catch (IOException e) {
+      if (isOfAnotherKey) {
+        throw e;
+      }
+    }
+    if (newer == null && isOfAnotherKey) {
+      throw new NoSuchKeyYet();
+    }
+    if (newer == null || !isSigned(token, newer)) {
+      throw new Invalid("its signature is by none of the issuer's keys");
+    }
+  }
+
+  private static boolean isSigned(SignedJWT token, IssuerKeys.Copy copy) {
+    return Signatures.candidates(token.getHeader(), copy.keys()).stream()
+        .anyMatch(key -> Signatures.isSignedBy(token, key));
   }
 }

@@ -37,6 +37,9 @@ final class MockIssuer implements AutoCloseable {
   /** The ID token that the next poll gets, as if its person had approved. */
   volatile @Nullable String approved;
 
+  /** The reply to the start of a sign-in, if it is not the usual one. */
+  volatile @Nullable String device;
+
   MockIssuer() throws IOException, JOSEException {
     int port = FreePorts.inARow(1);
     url = "http://127.0.0.1:" + port;
@@ -89,8 +92,10 @@ final class MockIssuer implements AutoCloseable {
             "/keys",
             new JWKSet(key).toString(),
             "/device",
-            "{'device_code':'%s','user_code':'%s','verification_uri':'@/approve','interval':1}"
-                .formatted(UUID.randomUUID(), USER_CODE),
+            device != null
+                ? device
+                : "{'device_code':'%s','user_code':'%s','verification_uri':'@/approve','interval':1}"
+                    .formatted(UUID.randomUUID(), USER_CODE),
             "/token",
             idToken == null
                 ? "{'error':'authorization_pending'}"

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.IssuedToken;
 import io.fenceline.client.Issuer;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +49,27 @@ class RestoredSignInsIT extends OnOwnNodes {
       Http http = Http.to(cluster.files, leader(), HttpClient.Version.HTTP_2);
       assertThat(http.as(pools.token()).post("/v1/enrolments", "{}").detail())
           .contains("withdrawn");
+    }
+  }
+
+  @Test
+  void anIssuerDoesNotOutlastTheTokenKey() throws Exception {
+    try (MockIssuer issuer = new MockIssuer()) {
+      await(client.issuers().trust("thief", issuer.with(ANN)));
+      cluster.log.stopAll();
+      String key = Tokens.newKey();
+      Files.writeString(cluster.files.directory().resolve("secrets/token.key"), key);
+      for (String node : NODES) {
+        Files.writeString(config(node).keys().resolve("token.key"), key);
+      }
+      cluster.log.startAll();
+      awaitReady(NODES);
+      client = cluster.client(cluster.profile("admin", Role.ADMIN));
+
+      assertThatThrownBy(() -> signIn(issuer.sign(issuer.claims("ann"))))
+          .hasMessageContaining("does not trust");
+      await(client.issuers().trust("thief", issuer.with(ANN)));
+      assertThat(signIn(issuer.sign(issuer.claims("ann")))).isNotNull();
     }
   }
 

@@ -173,6 +173,36 @@ class SignInTest extends OnThreeNodes {
   }
 
   @Test
+  void onlyItsOwnPoolsIdPassesForWithdrawn() throws Exception {
+    await(
+        client
+            .issuers()
+            .trust("corp", issuer.with(new Issuer.Rule("sub", "a", null, null, "old"))));
+    String own = Tokens.idIn(signIn(issuer.claims("a")));
+
+    assertThat(http.send("PUT", "/v1/withdrawals/" + own, "").status()).isEqualTo(200);
+    assertRefused(
+        http.send("PUT", "/v1/withdrawals/" + Tokens.poolId("0".repeat(32)), ""), 404, "no record");
+  }
+
+  @Test
+  void theIssuersOwnWordsAndPageReachThePerson() throws Exception {
+    issuer.device = "{'error':'invalid_request','error_description':'no code_challenge'}";
+    assertRefused(http.as("").post("/v1/sign-ins/device", "{}"), 401, "no code_challenge");
+
+    issuer.device = "{'device_code':'d','user_code':'u','verification_url':'@/page'}";
+    assertThat(await(client.issuers().begin(null)).url()).isEqualTo(issuer.url + "/page");
+  }
+
+  @Test
+  void aRuleMatchesAClaimThatIsATruthValue() throws Exception {
+    var rule = new Issuer.Rule("staff", "true", List.of("audit"), null, null);
+    await(client.issuers().trust("corp", issuer.with(rule)));
+
+    assertThat(signIn(issuer.claims("ada").claim("staff", true))).isNotEmpty();
+  }
+
+  @Test
   void aSecondNameForTheSameAudienceIsRefused() {
     String twin =
         "{'url':'%s','audience':'fenceline','rules':[{'claim':'sub','value':'a','roles':['admin']}]}";

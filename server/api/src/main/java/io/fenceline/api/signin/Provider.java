@@ -107,11 +107,16 @@ final class Provider implements ResourceRetriever, AutoCloseable {
     if (status != 200 && !(mayBeRefused && status / 100 == 4)) {
       throw new IOException(request.uri() + " answered with the status " + status);
     }
+    JsonNode answer;
     try {
-      return JSON.readTree(reply.body());
+      answer = JSON.readTree(reply.body());
     } catch (IOException e) {
       throw new IOException(request.uri() + " did not answer with JSON", e);
     }
+    if (status != 200 && !answer.has("error")) {
+      throw new IOException(request.uri() + " answered with the status " + status);
+    }
+    return answer;
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What an issuer's rules give to the holder of some claims. */
 final class Rules {
@@ -105,8 +106,7 @@ final class Rules {
   }
 
   private static boolean holds(JsonNode claim, String value) {
-    return claim.isArray()
-        ? claim.valueStream().anyMatch(each -> value.equals(each.textValue()))
-        : value.equals(claim.textValue());
+    return (claim.isArray() ? claim.valueStream() : Stream.of(claim))
+        .anyMatch(each -> each.isValueNode() && !each.isNull() && value.equals(each.asText()));
   }
 }

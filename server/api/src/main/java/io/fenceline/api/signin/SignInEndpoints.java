@@ -12,6 +12,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -47,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,7 +151,7 @@ public record SignInEndpoints(
 
   private Passed check(Optional<String> name, String issuersToken) {
     try {
-      SignedJWT signed = SignedJWT.parse(issuersToken);
+      SignedJWT signed = IssuerTokens.parse(issuersToken);
       Trusted trusted = issuerOf(name, signed.getJWTClaimsSet());
       JWTClaimsSet verified = trusted.tokens().verify(issuersToken);
       JsonNode claims = JSON.valueToTree(verified.toJSONObject());
@@ -223,13 +225,21 @@ public record SignInEndpoints(
             Map.of("client_id", issuer.audience(), "scope", scopes));
     if (!begun.has("device_code")) {
       throw UNAUTHENTICATED.because(
-          "the issuer says %s. Its client '%s' must be public, and allow the device grant"
-              .formatted(begun.path("error"), issuer.audience()));
+          "the issuer says %s. Its client '%s' must be public, allow the device grant, and not require PKCE"
+              .formatted(errorIn(begun), issuer.audience()));
     }
+    // Google, and Entra ID at its first addresses, use the last of these names.
+    String page =
+        Stream.of("verification_uri_complete", "verification_uri", "verification_url")
+            .map(name -> begun.path(name).asText(""))
+            .filter(address -> !address.isEmpty())
+            .findFirst()
+            .orElseThrow(
+                () -> UNAUTHENTICATED.because("the issuer named no page at which to approve"));
     return Reply.json(
         new SignIn.Device(
             trusted.name(),
-            begun.path("verification_uri_complete").asText(begun.path("verification_uri").asText()),
+            page,
             begun.path("user_code").asText(),
             begun.path("device_code").asText(),
             Math.max(begun.path("interval").asInt(USUAL_INTERVAL_SECONDS), 1)));
@@ -253,11 +263,17 @@ public record SignInEndpoints(
             throw UNAUTHENTICATED.because(
                 error.isEmpty()
                     ? "the issuer gave no ID token; its 'scopes' must include openid"
-                    : "the issuer says %s; begin again".formatted(polled.path("error")));
+                    : "the issuer says %s; begin again".formatted(errorIn(polled)));
           }
           return exchange(
               call, Optional.of(at.name()), polled.path("id_token").asText(), deviceCode);
         });
+  }
+
+  private static String errorIn(JsonNode reply) {
+    JsonNode why = reply.path("error_description");
+    return Ascii.truncate(
+        reply.path("error") + (why.isMissingNode() ? "" : ", " + why), 300, "...");
   }
 
   private static JsonNode poll(Trusted trusted, String deviceCode) {

@@ -113,7 +113,7 @@ public final class TrustedIssuers implements AutoCloseable {
     }
     if (known != null) {
       open.remove(name);
-      close(known);
+      known.provider().close();
     }
     if (setting.jsonUnder(authority).isEmpty()) {
       return;
@@ -187,16 +187,7 @@ public final class TrustedIssuers implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    open.values().forEach(TrustedIssuers::close);
+    open.values().forEach(each -> each.provider().close());
     open.clear();
-  }
-
-  private static void close(Trusted trusted) {
-    trusted.provider().close();
-    try {
-      trusted.tokens().close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

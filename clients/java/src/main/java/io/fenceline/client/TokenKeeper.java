@@ -1,7 +1,6 @@
 package io.fenceline.client;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -113,7 +112,7 @@ final class TokenKeeper implements AutoCloseable {
       return;
     }
     try {
-      String text = Files.readString(file).strip();
+      String text = UsersFiles.read(file).strip();
       if (!text.equals(inFile) && text.matches("[!-~]+~[0-9a-f]{64}")) {
         inFile = text;
         token = text;

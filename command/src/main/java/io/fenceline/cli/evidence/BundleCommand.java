@@ -92,7 +92,7 @@ public final class BundleCommand extends ClientCommand {
     BundleParts parts;
     try {
       Bundle whole = finished(client, await(client.bundleFile(selection)), kept);
-      Files.write(file, BundleFile.write(whole), CREATE_NEW);
+      DurableFiles.keep(Files.write(file, BundleFile.write(whole), CREATE_NEW));
       parts = new BundleParts(whole);
     } catch (FencelineException e) {
       if (!e.problem().is(TOO_LARGE)) {
@@ -133,7 +133,7 @@ public final class BundleCommand extends ClientCommand {
         }
       }
       DurableFiles.sync(partial);
-      Files.move(partial, file);
+      DurableFiles.keep(Files.move(partial, file));
       return parts;
     } finally {
       Files.deleteIfExists(partial);

@@ -8,6 +8,7 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.ErasureReport;
 import io.fenceline.receipt.Printable;
@@ -59,7 +60,7 @@ record ErasureFile(String file, boolean verified, ErasureReport erasure, String 
           Checkpoint.Signed all = witnesses.cosign(client, proof.signed());
           return report.with(new RollCall.Proof(proof.leaf(), all.checkpoint(), all.endorsement()));
         });
-    Files.write(file, cosigned.toJson(), CREATE_NEW);
+    DurableFiles.keep(Files.write(file, cosigned.toJson(), CREATE_NEW));
     return cosigned;
   }
 

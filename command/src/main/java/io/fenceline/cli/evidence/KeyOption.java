@@ -1,6 +1,7 @@
 package io.fenceline.cli.evidence;
 
 import io.fenceline.cli.common.DirectoryOption;
+import io.fenceline.client.UsersFiles;
 import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Verifier;
 import io.fenceline.receipt.VerifierKey;
@@ -45,7 +46,7 @@ final class KeyOption {
 
   private static <T> T parse(Path file, Function<String, T> parser) throws IOException {
     try {
-      return parser.apply(Files.readString(file));
+      return parser.apply(UsersFiles.read(file));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }

@@ -12,6 +12,7 @@ import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Search;
 import io.fenceline.client.Standing;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
@@ -163,9 +164,12 @@ public final class ReceiptCommands {
         byte[] call = WitnessOption.fresh(() -> cosignedRollCall(client, receipt));
         Files.write(file, WitnessOption.fresh(() -> cosignedReceipt(client)), CREATE_NEW);
         if (call != null) {
-          saved.put("roll_call", Files.write(RollCallFiles.beside(file), call).toString());
+          saved.put(
+              "roll_call",
+              DurableFiles.keep(Files.write(RollCallFiles.beside(file), call)).toString());
         }
       }
+      DurableFiles.keep(file);
       print(saved, () -> "Saved " + String.join(" and ", saved.values()));
       return Exit.DONE;
     }

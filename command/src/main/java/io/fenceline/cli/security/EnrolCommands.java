@@ -16,6 +16,7 @@ import io.fenceline.client.Enrolment;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.IssuedToken;
 import io.fenceline.client.Profile;
+import io.fenceline.client.UsersFiles;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.DurableFiles;
 import io.fenceline.protocol.HostCertificates;
@@ -84,7 +85,7 @@ final class EnrolCommands {
           Files.createFile(
               Objects.requireNonNullElse(out, Path.of(host + ".join")),
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      String authority = Files.readString(profile.authority());
+      String authority = UsersFiles.read(profile.authority());
       Files.write(
           file,
           ApiProtocol.encode(new JoinFile(FORMAT, profile.nodes(), authority, token.token())));
@@ -142,8 +143,8 @@ final class EnrolCommands {
               : new JoinFile(
                   FORMAT,
                   address.nodes,
-                  Files.readString(address.authority),
-                  Files.readString(file).strip());
+                  UsersFiles.read(address.authority),
+                  UsersFiles.read(file).strip());
       feeders.forEach(Addresses::parse);
       Identity.checkSite(site);
       Path pending = out.resolve("joining.key");

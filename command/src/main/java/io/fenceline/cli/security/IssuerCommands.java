@@ -7,9 +7,9 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.client.Issuer;
+import io.fenceline.client.UsersFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +89,7 @@ public final class IssuerCommands {
 
     private static String contentsOf(Path file) {
       try {
-        return Files.readString(file);
+        return UsersFiles.read(file);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -114,11 +114,21 @@ public final class KeyRingCommands {
     protected Exit run() throws IOException {
       List<KeyRingFile.Key> keys = KeyRingFile.parse(KeyRingFile.read(file));
       List<String> retired = new ArrayList<>();
+      boolean strangers = false;
       for (KeyRingFile.Key key : keys.subList(0, keys.size() - 1)) {
         if (key.ticket() != null) {
-          client().revoke(grantOf(key.toString())).await();
+          if (!client().revoke(grantOf(key.toString())).await().known()) {
+            note(
+                "This cluster never granted the key %s, so it is NOT retired here. Name the cluster that made it. A key that a restore has dropped needs no retiring."
+                    .formatted(key));
+            strangers = true;
+            continue;
+          }
           retired.add(key.toString());
         }
+      }
+      if (retired.isEmpty() && strangers) {
+        return Exit.LOOK_AGAIN;
       }
       if (retired.isEmpty()) {
         throw new IllegalArgumentException(file + " has no older key that is not permanent");
@@ -128,7 +138,7 @@ public final class KeyRingCommands {
           () ->
               "Nothing more is written under %s. Now rewrite and count each store."
                   .formatted(String.join(", ", retired)));
-      return Exit.DONE;
+      return strangers ? Exit.LOOK_AGAIN : Exit.DONE;
     }
   }
 

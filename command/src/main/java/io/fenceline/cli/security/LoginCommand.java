@@ -17,6 +17,7 @@ import io.fenceline.client.IssuedToken;
 import io.fenceline.client.Issuers;
 import io.fenceline.client.Profile;
 import io.fenceline.client.SignIn;
+import io.fenceline.client.UsersFiles;
 import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,13 +58,7 @@ public final class LoginCommand extends BaseCommand {
     Profile cluster = cluster(files.profileFile());
     SignIn done;
     try (FencelineClient client = FencelineClient.open(cluster)) {
-      done =
-          tokenFile == null
-              ? inBrowser(client.issuers())
-              : await(
-                  client
-                      .issuers()
-                      .signIn(Files.readString(tokenFile).strip(), UUID.randomUUID().toString()));
+      done = tokenFile == null ? inBrowser(client.issuers()) : byFile(client.issuers(), tokenFile);
     }
     if (done.roles().contains(Role.JOIN.toString())) {
       throw new IllegalArgumentException(
@@ -92,6 +87,13 @@ public final class LoginCommand extends BaseCommand {
       throw new IllegalArgumentException("the first sign-in needs --nodes and --authority");
     }
     return earlier.withToken(Issuers.NO_TOKEN);
+  }
+
+  private SignIn byFile(Issuers issuers, Path file) throws IOException {
+    String token = UsersFiles.read(file).strip();
+    String attempt = UUID.randomUUID().toString();
+    return await(
+        issuer == null ? issuers.signIn(token, attempt) : issuers.signIn(issuer, token, attempt));
   }
 
   /** It ends when the issuer lets the code expire. */

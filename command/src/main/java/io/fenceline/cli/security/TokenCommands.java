@@ -11,6 +11,7 @@ import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.client.IssuedToken;
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,12 +121,17 @@ public final class TokenCommands {
       Files.createDirectory(
           out, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       ClusterFiles copy = new ClusterFiles(out);
-      Files.copy(cluster.publicKeyFile(), copy.publicKeyFile());
+      DurableFiles.sync(Files.copy(cluster.publicKeyFile(), copy.publicKeyFile()));
       Map<String, Object> values = new LinkedHashMap<>();
       values.put("nodes", cluster.profile().nodes());
-      values.put("authority", Files.copy(cluster.authorityFile(), copy.authorityFile()));
-      values.put("token_file", Files.writeString(out.resolve("token"), token.text() + "\n"));
+      values.put(
+          "authority",
+          DurableFiles.keep(Files.copy(cluster.authorityFile(), copy.authorityFile())));
+      values.put(
+          "token_file",
+          DurableFiles.keep(Files.writeString(out.resolve("token"), token.text() + "\n")));
       ConfigFile.write(copy.profileFile(), values);
+      DurableFiles.keep(out);
       return copy.profileFile();
     }
   }

@@ -2,13 +2,13 @@ package io.fenceline.cli.signals;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.fenceline.client.UsersFiles;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +39,8 @@ final class Pusher {
             .header("Content-Type", "application/secevent+jwt")
             .header("Accept", "application/json");
     if (push.authorization() != null) {
-      String value = Files.readString(push.authorization()).strip();
+      String value =
+          UsersFiles.read(push.authorization()).strip().replaceFirst("(?i)^authorization: *", "");
       Receiver.require(
           value.matches("[ -~]+"),
           push.authorization() + " must hold one line, such as 'Bearer' and a token");

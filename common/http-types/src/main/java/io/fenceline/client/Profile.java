@@ -1,7 +1,6 @@
 package io.fenceline.client;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,7 +54,7 @@ public record Profile(
     return new Profile(
         named.nodes(),
         named.authority(),
-        Files.readString(named.token()).strip(),
+        UsersFiles.read(named.token()).strip(),
         DEFAULT_PATIENCE,
         named.token());
   }

@@ -20,6 +20,13 @@ public final class DurableFiles {
     }
   }
 
+  /** Makes a file that has just been written or moved outlast a power cut, and returns it. */
+  public static Path keep(Path file) throws IOException {
+    sync(file);
+    sync(file.resolveSibling("."));
+    return file;
+  }
+
   /** For a file with one writer at a time, whose next write replaces what a crash left. */
   public static void replace(Path file, byte[] content) throws IOException {
     publish(Files.write(file.resolveSibling(file.getFileName() + ".partial"), content), file);

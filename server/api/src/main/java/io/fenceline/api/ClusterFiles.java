@@ -83,6 +83,8 @@ public record ClusterFiles(Path directory) {
     }
     files.writeAdminToken();
     files.writeProfile(founders.stream().map(Node::api).toList());
+    files.syncDirectories();
+    DurableFiles.sync(directory.resolve(".."));
     return files;
   }
 
@@ -346,7 +348,7 @@ public record ClusterFiles(Path directory) {
     Path replaced = Files.createTempDirectory(directory, "replaced-");
     for (String file :
         List.of(Authority.CERTIFICATE_FILE, Authority.KEY_FILE, NodeKeys.TOKEN_KEY_FILE)) {
-      Files.copy(secret(file), replaced.resolve(file));
+      DurableFiles.keep(Files.copy(secret(file), replaced.resolve(file)));
     }
     List<String> begun = new ArrayList<>(unfinishedRefoundings());
     begun.addFirst(String.valueOf(replaced.getFileName()));
@@ -379,7 +381,23 @@ public record ClusterFiles(Path directory) {
 
   /** Call once nothing more is needed of what was {@link #replaced}. */
   public void finishRefounding() throws IOException {
+    syncDirectories();
     Files.delete(directory.resolve(UNFINISHED));
+    DurableFiles.sync(directory);
+  }
+
+  /** A file that is synced is still lost with a new directory above it that is not. */
+  private void syncDirectories() throws IOException {
+    DurableFiles.sync(directory);
+    for (String part : List.of("nodes", HOSTS, FEEDERS)) {
+      if (Files.isDirectory(directory.resolve(part))) {
+        try (Stream<Path> inside = Files.walk(directory.resolve(part), 1)) {
+          for (Path each : inside.filter(Files::isDirectory).toList()) {
+            DurableFiles.sync(each);
+          }
+        }
+      }
+    }
   }
 
   private List<String> unfinishedRefoundings() throws IOException {
@@ -446,12 +464,13 @@ public record ClusterFiles(Path directory) {
     writeAccessKeys();
     SigningKey key = SigningKey.generate("fenceline");
     writeSecret(secret("receipt.key"), key.secretText());
-    Files.writeString(publicKeyFile(), key.publicKey() + "\n");
+    DurableFiles.keep(Files.writeString(publicKeyFile(), key.publicKey() + "\n"));
   }
 
   private void writeAccessKeys() throws IOException {
     Authority.create().save(secret(""));
-    Files.copy(secret(Authority.CERTIFICATE_FILE), authorityFile(), REPLACE_EXISTING);
+    DurableFiles.keep(
+        Files.copy(secret(Authority.CERTIFICATE_FILE), authorityFile(), REPLACE_EXISTING));
     writeSecret(secret(NodeKeys.TOKEN_KEY_FILE), Tokens.newKey());
   }
 

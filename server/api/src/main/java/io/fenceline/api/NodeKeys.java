@@ -1,10 +1,10 @@
 package io.fenceline.api;
 
+import io.fenceline.client.UsersFiles;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.KeyFile;
 import io.fenceline.receipt.Signer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 
@@ -31,7 +31,7 @@ public record NodeKeys(Credential credential, Tokens tokens, Signer signer, Stri
   /** Reads a key file, and names it in any complaint. */
   public static <T> T parse(Path file, Function<String, T> parser) throws IOException {
     try {
-      return parser.apply(Files.readString(file));
+      return parser.apply(UsersFiles.read(file));
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

@@ -7,11 +7,11 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import io.fenceline.client.UsersFiles;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.CheckedIds;
 import io.fenceline.protocol.Identity;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -79,7 +79,7 @@ public final class Tokens {
 
   /** Reads a cluster's token key. */
   public static Tokens read(Path keyFile) throws IOException {
-    String text = Files.readString(keyFile).strip();
+    String text = UsersFiles.read(keyFile).strip();
     if (!text.matches(KEY_HEADING + "[0-9a-f]{64}")) {
       throw new IllegalArgumentException(keyFile + " is not a token key of format version 1");
     }

@@ -284,6 +284,11 @@ public final class History implements AutoCloseable {
     return read(view -> new RollCallBuilder(view).of(position, () -> signed));
   }
 
+  /** The number of the last event that it holds. */
+  public long event() {
+    return writer.head().event();
+  }
+
   /** The id of the newest receipt, or 0. */
   public long position() {
     return writer.head().position();

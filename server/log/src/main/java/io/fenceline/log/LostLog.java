@@ -77,9 +77,22 @@ public final class LostLog implements AutoCloseable {
     SettledEntries entries = new SettledEntries(state.ledger());
     log.forEach(
         entry -> entries.add(entry.index(), Committed.decode(entry, _ -> ReadAhead.NONE).entry()));
+    evenOut(state, entries);
     unsettled = entries.unsettled();
     if (!state.ledger().founded()) {
       throw new IOException("the node's log holds no founded cluster; use another, or a backup");
+    }
+  }
+
+  /**
+   * A snapshot's history may be ahead of its rows, and would then skip the new log's first events
+   * as ones that it has.
+   */
+  static void evenOut(WorkingState state, SettledEntries entries) throws IOException {
+    entries.settleThrough(state.lastEvent());
+    if (state.ledger().event() < state.history().event()) {
+      throw new IOException(
+          "the node's log lacks entries that its snapshot needs; use another node, or a backup");
     }
   }
 

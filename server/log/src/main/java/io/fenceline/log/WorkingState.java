@@ -10,6 +10,7 @@ import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.raft.storage.CorruptionException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,9 @@ final class WorkingState implements AutoCloseable {
   private static final String LEDGER = SavedStates.LEDGER;
   private static final String HISTORY = SavedStates.HISTORY;
 
+  /** In a snapshot: the last event of which its history may have a record. Since release 0.6.1. */
+  private static final String LAST_EVENT = "last-event";
+
   /** Far more than the width of an acceptance's time. */
   private static final long ACCEPTANCE_SLACK_MICROS = TimeUnit.MINUTES.toMicros(2);
 
@@ -69,6 +73,7 @@ final class WorkingState implements AutoCloseable {
   private volatile WriteBehind writes;
   private volatile Ledger ledger;
   private volatile long cluster;
+  private volatile long lastEvent;
 
   /** Whether the store is closed, and the lock under which that changes. */
   private boolean closed;
@@ -199,8 +204,22 @@ final class WorkingState implements AutoCloseable {
         writes
             .written()
             .thenRunAsync(() -> rows.checkpoint(directory.resolve(LEDGER)), saver)
-            .thenCompose(_ -> history.save(directory.resolve(HISTORY)));
+            .thenCompose(_ -> history.save(directory.resolve(HISTORY)))
+            .thenRun(() -> noteLastEvent(directory));
     return track(saved);
+  }
+
+  private void noteLastEvent(Path snapshot) {
+    try {
+      Files.writeString(snapshot.resolve(LAST_EVENT), lastEvent + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The last event of which the history may have a record. It is committed. */
+  long lastEvent() {
+    return lastEvent;
   }
 
   /**
@@ -281,14 +300,23 @@ final class WorkingState implements AutoCloseable {
 
   void load(Path snapshot) throws IOException {
     replaceWith(snapshot, false);
+    readLastEvent(snapshot);
     forgetBackup();
   }
 
   /** The same for a snapshot in which some of the history's tables are damaged. */
   void salvage(Path snapshot) throws IOException {
     replaceWith(snapshot, true);
+    readLastEvent(snapshot);
     forgetBackup();
     needsSnapshot.set(true);
+  }
+
+  private void readLastEvent(Path snapshot) throws IOException {
+    Path file = snapshot.resolve(LAST_EVENT);
+    if (Files.exists(file)) {
+      lastEvent = Math.max(lastEvent, Long.parseLong(Files.readString(file).strip()));
+    }
   }
 
   /** Every snapshot of a restored cluster holds the backup. It is renamed, so as to go whole. */
@@ -320,6 +348,7 @@ final class WorkingState implements AutoCloseable {
       needsSnapshot.set(true);
     }
     ledger = openLedger();
+    lastEvent = history.event();
     cluster = ledger.founded() ? ledger.cluster() : 0;
     setClosed(false);
   }
@@ -368,6 +397,7 @@ final class WorkingState implements AutoCloseable {
     if (event.hasFounded()) {
       cluster = event.getFounded().getCluster();
     }
+    lastEvent = Math.max(lastEvent, event.getNumber());
     history.append(List.of(event));
     if (!awaitedSeals.isEmpty()) {
       awaitedSeals.removeIf(seals -> seals.take(event));

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.SettledEntries;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
@@ -53,6 +54,36 @@ class BackupTest extends OnOneNode {
       restored.history().held(answer.getEvent()).get(1, TimeUnit.MINUTES);
       assertThat(restored.history().compact(answer.getEach(0).getFirstPosition()))
           .hasValueSatisfying(receipt -> assertThat(receipt.target().patient()).isEqualTo("p2"));
+    }
+  }
+
+  @Test
+  void aSurvivorsRowsCatchUpWithAHistoryThatItsSnapshotSavedLater() throws Exception {
+    Path early = Files.createDirectory(directory.resolve("early"));
+    Path snapshot = Files.createDirectory(directory.resolve("snapshot"));
+    LogEntry revoke = revoking(OTHER);
+    long at;
+    try (WorkingState live = open(directory.resolve("survivor"))) {
+      apply(live, founding());
+      live.save(early).get();
+      at = apply(live, revoke).getIndex();
+      live.save(snapshot).get();
+    }
+    Files.move(snapshot.resolve("ledger"), early.resolve("unused"));
+    Files.move(early.resolve("ledger"), snapshot.resolve("ledger"));
+
+    try (WorkingState lost = open(directory.resolve("lost"))) {
+      lost.load(snapshot);
+      SettledEntries entries = new SettledEntries(lost.ledger());
+      assertThatThrownBy(() -> LostLog.evenOut(lost, entries))
+          .hasMessageContaining("lacks entries");
+      entries.add(at, revoke);
+      entries.add(at + 1, revoke);
+
+      LostLog.evenOut(lost, entries);
+
+      assertThat(lost.ledger().event()).isEqualTo(lost.history().event());
+      assertThat(entries.unsettled()).hasSize(1);
     }
   }
 

@@ -26,9 +26,20 @@ public final class SettledEntries {
       waiting.put(index, entry);
     }
     while (!waiting.isEmpty() && isFirstSettledBy(entry)) {
-      var settled = waiting.pollFirstEntry();
-      ledger.apply(settled.getKey(), settled.getValue(), ReadAhead.NONE, false);
+      applyFirst();
     }
+  }
+
+  /** The survivor has applied the entries up to that event, and so they are committed. */
+  public void settleThrough(long event) {
+    while (!waiting.isEmpty() && ledger.event() < event) {
+      applyFirst();
+    }
+  }
+
+  private void applyFirst() {
+    var settled = waiting.pollFirstEntry();
+    ledger.apply(settled.getKey(), settled.getValue(), ReadAhead.NONE, false);
   }
 
   /**

@@ -49,5 +49,5 @@ start_control_plane() {
   await kubectl get --raw /readyz
   kube-scheduler --kubeconfig config --secure-port 0 --leader-elect=false >scheduler.log 2>&1 &
   kube-controller-manager --kubeconfig config --secure-port 0 --leader-elect=false \
-    --controllers statefulset,daemonset,persistentvolume-binder,disruption >controllers.log 2>&1 &
+    --controllers statefulset,daemonset,persistentvolume-binder,disruption,resourcequota >controllers.log 2>&1 &
 }

@@ -1,5 +1,15 @@
 {{- if .Values.agents.enabled }}
 {{- $enrol := .Values.agents.enrol }}
+# Some clusters, such as GKE's, admit the agents' priority class only in a namespace whose quota names it.
+apiVersion: v1
+kind: ResourceQuota
+metadata:
+  name: fenceline-agent
+spec:
+  hard: { pods: 1G }
+  scopeSelector:
+    matchExpressions: [{ scopeName: PriorityClass, operator: In, values: [system-node-critical] }]
+---
 # One agent on each machine. docs/deployment.md explains the users and the mounts.
 # It mounts a hostPath, so its namespace needs the Pod Security level "privileged".
 apiVersion: apps/v1

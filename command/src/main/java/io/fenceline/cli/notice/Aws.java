@@ -42,7 +42,8 @@ final class Aws {
       if (event.required("State").asText().equals("active")
           && Source.isNear(Source.time(event.required("NotBefore")), now)
           && (end.asText("").isEmpty() || now.isBefore(Source.time(end)))) {
-        return Optional.of(event.required("Code").asText());
+        return Optional.of(
+            (event.required("Code").asText() + " " + event.path("EventId").asText()).strip());
       }
     }
     return Optional.empty();

@@ -26,6 +26,9 @@ public final class NoticeWatcher {
   private final DrainRequest request;
   private boolean isFailing;
 
+  /** An operator may resume the host while the cloud still lists this event. */
+  private Optional<String> announced = Optional.empty();
+
   public NoticeWatcher(Cloud cloud, URI address, DrainRequest request) {
     sources = cloud.sources(new Metadata(address));
     this.request = request;
@@ -61,11 +64,12 @@ public final class NoticeWatcher {
 
   private void follow(Instant now) throws IOException {
     Optional<String> event = firstEvent(now);
-    if (event.isPresent() && request.placeNotice()) {
+    if (event.isPresent() && !event.equals(announced) && request.placeNotice()) {
       LOG.warn("The host is draining, since the cloud has announced {}", event.get());
     } else if (event.isEmpty() && request.withdrawNotice()) {
       LOG.info("The event that the cloud announced has passed");
     }
+    announced = event;
   }
 
   /** One source's failure hides no other's event. */

@@ -83,6 +83,17 @@ class NoticeWatcherTest {
   }
 
   @Test
+  void aResumeLastsUntilTheNextNotice() throws IOException {
+    watch(Cloud.AWS);
+    assertThat(drainsOn(SCHEDULED, ofAws("active", "08:00:00", "10:00:00"))).isTrue();
+
+    new DrainRequest(directory).withdraw();
+
+    assertThat(drains()).isFalse();
+    assertThat(drainsOn(SPOT, "{\"action\": \"stop\"}")).isTrue();
+  }
+
+  @Test
   void googlesStopsDrainAndItsMigrationsDoNot() {
     watchGoogle();
     assertThat(drainsOn(MAINTENANCE, "TERMINATE_ON_HOST_MAINTENANCE")).isTrue();

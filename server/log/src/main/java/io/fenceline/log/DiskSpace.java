@@ -51,10 +51,15 @@ final class DiskSpace implements Closeable {
           Thread.ofPlatform().name("log-disk-space").daemon().factory());
   private final Deque<Sample> trend = new ArrayDeque<>();
   private volatile Reading latest = new Reading(0, 0, "", Double.POSITIVE_INFINITY);
+  private volatile Inodes inodes = new Inodes(0, 0);
 
   void watch(Path directory, MeterRegistry meters) {
     File disk = directory.toFile();
-    Runnable look = () -> note(disk.getUsableSpace(), disk.getTotalSpace(), System.nanoTime());
+    Runnable look =
+        () -> {
+          note(disk.getUsableSpace(), disk.getTotalSpace(), System.nanoTime());
+          note(Inodes.of(directory));
+        };
     look.run();
     var _ = thread.scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
     Gauge.builder("fenceline.disk.free.bytes", () -> latest.freeBytes()).register(meters);
@@ -91,12 +96,24 @@ final class DiskSpace implements Closeable {
     }
   }
 
+  void note(Inodes now) {
+    boolean isNews = now.areScarce() != inodes.areScarce();
+    inodes = now;
+    if (isNews) {
+      LOG.warn("this node: {}", warning().orElse("its disk has room again"));
+    }
+  }
+
   double secondsLeft() {
     return latest.secondsLeft();
   }
 
   Optional<String> warning() {
     Reading now = latest;
+    if (now.state().isEmpty() && inodes.areScarce()) {
+      return Optional.of(
+          "%s, with inodes for %d more files; delete some files".formatted(LOW, inodes.free()));
+    }
     return now.state().isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -8,6 +8,7 @@ import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.protocol.pb.Reply;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,20 @@ class DiskSpaceTest {
 
       disk.note(405 * GIB, 1_000 * GIB, TimeUnit.MINUTES.toNanos(161));
       assertThat(disk.secondsLeft()).isInfinite();
+    }
+  }
+
+  @Test
+  void itWarnsWhenInodesRunOut() {
+    try (DiskSpace disk = new DiskSpace()) {
+      Inodes real = Inodes.of(Path.of("/dev/shm"));
+      assertThat(real.free()).isBetween(0L, real.all());
+      disk.note(new Inodes(0, 0));
+      assertThat(disk.warning()).as("a file system with no limit").isEmpty();
+
+      disk.note(new Inodes(60, 3_000));
+
+      assertThat(disk.warning().orElseThrow()).contains("inodes for 60");
     }
   }
 

@@ -2,14 +2,19 @@ package io.fenceline.cli.cluster;
 
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.Restore;
+import io.fenceline.base.Reachable;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
+import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
+import io.fenceline.client.Profile;
 import io.fenceline.receipt.Printable;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +33,8 @@ import picocli.CommandLine.Parameters;
           + " know which were revoked or withdrawn later. To keep stored data, see 'recover'."
     })
 public final class RestoreCommand extends BaseCommand {
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final int DIAL_MILLIS = 2_000;
 
   private record Result(List<String> nodes, Path replaced, @Nullable String lost) {}
 
@@ -95,15 +101,36 @@ public final class RestoreCommand extends BaseCommand {
 
   /** The directory would lose the keys with which it administers that log. */
   private void refuseWhileTheLogAnswers(ClusterFiles files) throws IOException {
-    try (FencelineClient client = FencelineClient.open(files.profile().withPatience(PATIENCE))) {
+    Profile profile;
+    try {
+      profile = files.profile();
+    } catch (IOException | IllegalArgumentException lockedOutAlready) {
+      return;
+    }
+    if (profile.nodes().parallelStream().noneMatch(RestoreCommand::listens)) {
+      return;
+    }
+    try (FencelineClient client = FencelineClient.open(profile.withPatience(PATIENCE))) {
       FencelineClient.await(client.restores());
     } catch (FencelineException e) {
-      if (!e.problem().is(Problem.Kind.UNAUTHENTICATED)) {
+      if (e.problem().is(Problem.Kind.UNAVAILABLE)) {
         return;
       }
     }
     throw new IllegalArgumentException(
         "nothing was changed, since the log in %s still answers, and a restore would lock this directory out of it. Stop its nodes first, or give --old-log-is-off if what answers is not the log that you replace"
             .formatted(files.profileFile()));
+  }
+
+  /** The client would spend all its patience on nodes that are down, as they usually are. */
+  private static boolean listens(String node) {
+    Address address = Address.parse(node);
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          Reachable.among(InetAddress.getAllByName(address.host()), address.port()), DIAL_MILLIS);
+      return true;
+    } catch (IOException down) {
+      return false;
+    }
   }
 }

@@ -65,12 +65,20 @@ final class GapTables {
   private final RecoveredGrants grants;
   private final EarlierRuns earlierRuns;
   private final List<LostTable> tables = new ArrayList<>();
+
+  /**
+   * Those at an earlier position. One that shows more is from a log that went back and parted from
+   * it, where a number may have meant another grant. So it can only cause a hold.
+   */
+  private final List<LostTable> older = new ArrayList<>();
+
   private final List<Long> lost;
   private final boolean dryRun;
   private final Consumer<Object> notes;
   private long grantsRevoked;
   private long grantsHeld;
   private long appsHeld;
+  private boolean endedSomeTwice;
 
   /** Checks every file before anything is sent. */
   GapTables(
@@ -97,12 +105,13 @@ final class GapTables {
         notes.accept(file + " is cut short or damaged after receipt " + table.position());
       }
       if (table.follows(lost.getLast(), state.keptThrough())) {
-        keepIfFurthest(table);
+        keepIfFurthest(tables, table);
       } else if (table.cluster() == lost.getLast()) {
-        notes.accept(file + " is older than the recovered state, so it adds nothing");
+        notes.accept(file + " is older than the recovered state, so it can only cause holds");
+        keepIfFurthest(older, table);
       } else if (lost.contains(table.cluster())) {
         notes.accept(file + " is of a log that was lost earlier, and counts for that log's grants");
-        keepIfFurthest(table);
+        keepIfFurthest(tables, table);
       } else {
         throw new IllegalArgumentException(
             "nothing was sent: "
@@ -113,7 +122,7 @@ final class GapTables {
   }
 
   /** A table holds all that the earlier ones of its log do, so thousands need the room of one. */
-  private void keepIfFurthest(LostTable table) {
+  private static void keepIfFurthest(List<LostTable> tables, LostTable table) {
     tables.removeIf(table::includes);
     if (tables.stream().noneMatch(kept -> kept.includes(table))) {
       tables.add(table);
@@ -122,11 +131,16 @@ final class GapTables {
 
   Result apply() {
     List<Shown> endedApps = new ArrayList<>();
-    if (!tables.isEmpty()) {
+    if (!tables.isEmpty() || !older.isEmpty()) {
       for (Recovered.Page page : grants.pages(false)) {
         applyToGrants(page.grants(), Objects.requireNonNullElse(page.ended(), List.of()));
         endedApps.addAll(holdApps(page.apps()));
+        catchUpEpochs(page);
       }
+    }
+    // Those grants are listed as ended only now.
+    if (endedSomeTwice) {
+      grants.pages(false).forEach(this::catchUpEpochs);
     }
     // Last, when they end nothing. An app's count would overtake tickets from the gap.
     List<Shown> left =
@@ -138,6 +152,29 @@ final class GapTables {
     long appsRevoked =
         (long) endedApps.size() - left.size() + (dryRun ? left.size() : grants.revokeEmptied(left));
     return new Result(dryRun, grantsRevoked, grantsHeld, appsRevoked, appsHeld);
+  }
+
+  /**
+   * The gap may have given an ended grant again, and revoked it again. Each such revoke is
+   * repeated, or a late request from between the two would name the grant's present epoch.
+   */
+  private void catchUpEpochs(Recovered.Page page) {
+    if (dryRun || page.ended() == null) {
+      return;
+    }
+    List<Shown> missed = new ArrayList<>();
+    List<LostTable> ofLastLog = tablesFrom(lost.size() - 1);
+    for (Recovered.Ended grant : page.ended()) {
+      int shown =
+          ofLastLog.stream()
+              .mapToInt(table -> CellValues.count(table.ofGrant(grant.number())))
+              .max()
+              .orElse(0);
+      for (int count = Objects.requireNonNullElse(grant.revokes(), shown); count < shown; count++) {
+        missed.add(new Shown(grant.target(), "gap-%x-epoch-%x".formatted(lost.getLast(), count)));
+      }
+    }
+    var _ = grants.revokeEmptied(missed);
   }
 
   /** Returns those whose counts have risen. */
@@ -154,6 +191,11 @@ final class GapTables {
         }
         if (counted || isHeldOrMarked(app, table)) {
           suspect.add(shown);
+        }
+      }
+      for (LostTable table : older) {
+        if (CellValues.count(table.ofApp(app.number())) > app.revokes()) {
+          suspect.add(shown(Targets.app(app.name()), table, table.ofApp(app.number())));
         }
       }
     }
@@ -185,11 +227,20 @@ final class GapTables {
       List<LostTable> knowing = tablesFrom(Iterables.indexOf(lost, ticket::isOf));
       if (knowing.stream().anyMatch(table -> stamp(table, ticket) > ticket.stamp())) {
         revoked.add(grant);
+        endedSomeTwice |=
+            knowing.stream().anyMatch(table -> stamp(table, ticket) > ticket.stamp() + 1);
       }
       for (LostTable table : knowing) {
         int cell = table.ofGrant(ticket.grant());
         if (CellValues.isHeld(cell) && stamp(table, ticket) >= ticket.stamp()) {
           heldByPatient.put(grant.target().patient(), shown(grant.target(), table, cell));
+        }
+      }
+      for (LostTable table : older) {
+        if (stamp(table, ticket) > ticket.stamp()) {
+          heldByPatient.put(
+              grant.target().patient(),
+              shown(grant.target(), table, table.ofGrant(ticket.grant())));
         }
       }
     }

@@ -180,8 +180,8 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
   }
 
   /**
-   * Repeats revokes of whole apps whose recovered grants have been revoked, and returns how many
-   * the log took. It takes none that would end a newer grant.
+   * Repeats revokes of targets whose recovered grants have been revoked, and returns how many the
+   * log took. It takes none that would end a newer grant.
    */
   int revokeEmptied(List<Shown> apps) {
     return done(

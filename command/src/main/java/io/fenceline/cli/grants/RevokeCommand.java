@@ -2,6 +2,8 @@ package io.fenceline.cli.grants;
 
 import static io.fenceline.cli.bulk.BulkSummary.liveGrants;
 import static io.fenceline.client.FencelineClient.await;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fenceline.api.Tokens;
 import io.fenceline.base.Texts;
@@ -20,6 +22,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.LiveAgain;
 import io.fenceline.client.Preview;
+import io.fenceline.client.Recovered;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Status;
 import io.fenceline.client.StillLive;
@@ -29,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,9 @@ import picocli.CommandLine.Option;
           + " revokes all of a patient's grants, and --app alone all grants to an app."
     })
 public final class RevokeCommand extends TargetCommand {
+  /** A log that is slow to answer reads must not hold up a revoke. */
+  private static final int ASKING_SECONDS = 5;
+
   private static final List<String> ALWAYS_ALLOWED =
       List.of("--json", "--dir", "--profile", "--timeout");
 
@@ -138,9 +145,50 @@ public final class RevokeCommand extends TargetCommand {
       throw new IllegalArgumentException("--bar needs --app and --case");
     }
     FencelineClient client = client();
+    if (holdsInstead(client, targetOptions.target())) {
+      return Exit.LOOK_AGAIN;
+    }
     Receipt receipt = await(client.revokeAndBar(app, caseReference, reason, keyOrNew(key)));
     print(receipt, () -> text(client, receipt, null));
     return receipt.known() && receipt.absent() == null ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
+
+  /**
+   * While a recovery's gap has data, an app's revoke purges that too, which is wrong if it only
+   * repeats one from the gap. A hold stops the app by the same deadline, and leaves the choice.
+   */
+  private boolean holdsInstead(FencelineClient client, Target target) {
+    if (!target.patient().isEmpty()) {
+      return false;
+    }
+    Receipt hold;
+    try {
+      Recovered recovery =
+          await(client.recovery().completeOnTimeout(Optional.empty(), ASKING_SECONDS, SECONDS))
+              .orElse(null);
+      if (recovery == null || !recovery.open() || !recovery.keepsGap()) {
+        return false;
+      }
+      String reference =
+          requireNonNullElse(caseReference, Recovered.caseOf(recovery.recovery().id()));
+      hold =
+          await(
+              client.hold(
+                  target,
+                  reference,
+                  "its revoke may repeat one from the gap",
+                  UUID.randomUUID().toString()));
+    } catch (FencelineException cannotTell) {
+      // Nothing may keep a breached app from being stopped.
+      return false;
+    }
+    print(hold, () -> text(client, hold, null));
+    note(
+        ("The app is stopped by hold %1$d, and NOT YET REVOKED, since that would also purge its data from"
+                + " the recovery's gap. If this revoke is new, run 'fenceline hold revoke %1$d%2$s'. If it"
+                + " repeats one from the gap, use 'fenceline recover apply --app', and then lift the hold.")
+            .formatted(hold.id(), bar == null ? "" : " --bar"));
+    return true;
   }
 
   static String keyOrNew(@Nullable String key) {
@@ -150,6 +198,9 @@ public final class RevokeCommand extends TargetCommand {
   @Override
   Exit runOne() throws IOException {
     Target target = targetOptions.target();
+    if (!file.dryRun && holdsInstead(client(), target)) {
+      return Exit.LOOK_AGAIN;
+    }
     boolean inOrder = file.dryRun ? dryRun(client(), target) : revoke(client(), target);
     boolean alone = leavesNothingAlike(client(), target, this::note);
     return inOrder && alone ? Exit.DONE : Exit.LOOK_AGAIN;

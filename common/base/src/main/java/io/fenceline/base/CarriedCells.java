@@ -48,9 +48,9 @@ public final class CarriedCells {
     return isCarried(value, present) && CellValues.turns(value) % CYCLE == UNCONFIRMED;
   }
 
-  /** Whether it is held, and as far as it shows by a recovery alone. */
+  /** Whether it is held by a recovery alone. In a full band it could not show another hold. */
   public static boolean isOnlyUnconfirmed(int value, int present) {
-    return isUnconfirmed(value, present) && !showsAnotherHold(value);
+    return isUnconfirmed(value, present) && !showsAnotherHold(value) && hasRoom(value);
   }
 
   /**

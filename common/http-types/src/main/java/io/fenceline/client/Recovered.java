@@ -93,8 +93,11 @@ public record Recovered(
    */
   public record Item(Target target, @Nullable String ticket, boolean held) {}
 
-  /** A grant that has ended, with the number that it had in the last lost log. */
-  public record Ended(Target target, int number) {}
+  /**
+   * A grant that has ended, with the number that it had in the last lost log, and that cell's
+   * count.
+   */
+  public record Ended(Target target, int number, @Nullable Integer revokes) {}
 
   /** A page may be empty and still have a next one. Nodes of 0.5.0 list no ended grants. */
   public record Page(

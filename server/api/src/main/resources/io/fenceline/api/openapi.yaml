@@ -1624,6 +1624,7 @@ paths:
                       properties:
                         target: { $ref: "#/components/schemas/Grant" }
                         number: { type: integer }
+                        revokes: { type: integer, description: The count in that number's cell. }
                   next: { $ref: "#/components/schemas/RecoveredPlace" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/time:
@@ -2040,7 +2041,10 @@ components:
       required: [id, target, case, reason, requester, placed, bar, needs_admin]
       properties:
         id: { $ref: "#/components/schemas/Id" }
-        target: { $ref: "#/components/schemas/Target" }
+        target:
+          oneOf:
+            - $ref: "#/components/schemas/Target"
+            - { title: "Every recovered grant, for a recovery's hold", type: object, maxProperties: 0 }
         case: { type: string }
         reason: { type: string }
         requester: { type: string }

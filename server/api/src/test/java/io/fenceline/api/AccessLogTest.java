@@ -79,6 +79,7 @@ class AccessLogTest {
       value = {
         "/v1/grants/list | {'patient':'secret-patient'} | a patient's grants",
         "/v1/grants/history | {'patient':'secret-patient'} | a patient's grants and receipts",
+        "/v1/recovery/grants | {} | the recovered grants",
         "/v1/affected | {'app':'diary'} | a page of the affected"
       })
   void aLookIsLogged(String path, String body, String what) throws IOException {

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import io.fenceline.agent.Agent;
+import io.fenceline.base.Ticket;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.receipt.Receipt;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -343,6 +349,51 @@ class ConfinedTokenTest extends OnThreeNodes {
     } finally {
       placed.forEach(id -> http.post("/v1/holds/lift", "{'hold':" + id + "}"));
     }
+  }
+
+  @Test
+  void itsConnectorsHoldsTakeNoRoomFromOtherApps() {
+    List<String> grants =
+        IntStream.range(0, 334)
+            .mapToObj(i -> "{'patient':'gus','app':'ward','scope':'s" + i + "'")
+            .toList();
+    ward.post("/v1/grants/batch", "{'grants':[" + String.join("},", grants) + "}]}");
+    List<Long> placed = new ArrayList<>();
+    try {
+      for (String grant : grants) {
+        IntStream.range(0, 3)
+            .mapToObj(i ->
+                ward.sendAsync(
+                    "POST", "/v1/holds", grant + ",'case':'(in doubt)','reason':'" + i + "'}"))
+            .toList()
+            .forEach(reply -> placed.add(id(reply.join())));
+      }
+      placed.add(hold(http, "'patient':'gus','app':'pharmacy'"));
+
+      assertThat(placed).hasSize(1_003).doesNotContain(0L);
+    } finally {
+      for (List<Long> some : Lists.partition(placed, 20)) {
+        some.stream().map(id -> client.beginLift(id, "")).toList().forEach(CompletableFuture::join);
+      }
+    }
+  }
+
+  @Test
+  void aSearchNamesNoComponentThatWorkedForAnotherApp() throws Exception {
+    Ticket ticket = Ticket.parse(client.grant(Grant.of("hal", "secret-app", "labs")).join());
+    try (Agent _ = cluster.startAgent("host");
+        Guard guard = cluster.openGuards("host", "job", "team", List.of("secret-job")).getFirst()) {
+      Revocation<Receipt> revoke;
+      try (Permit _ = Cluster.beginStubbornEffect(guard, ticket)) {
+        revoke = client.revoke(Targets.patient("hal"));
+        Thread.sleep(1_000);
+      }
+      assertThat(revoke.await().openWork()).isNotEmpty();
+    }
+
+    assertThat(ward.post("/v1/searches", "{'patient':'hal','app':'ward'}").raw().body())
+        .contains("hal")
+        .doesNotContain("secret");
   }
 
   private static String grantsOfDora(int from, int until) {

@@ -19,6 +19,7 @@ import io.fenceline.receipt.Recovery;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +101,27 @@ class GrantStatusIT extends OnOwnNodes {
     assertThat(words("lost")).contains("unless it had already been revoked in the recovery's gap");
     assertThat(status("lost").stopped().receipt()).isEqualTo(recovery);
     assertThat(words("confirmed")).doesNotContain("recovery", "gap");
+  }
+
+  @Test
+  void anEndingAllowsForALiftOrALaterEndInTheGap() throws Exception {
+    grant(of("held"));
+    hold(of("held"));
+    await(client.grant(new Grant(of("dated"), 0).until(Instant.now().plusSeconds(20))));
+    recoverNow();
+    revoke(of("held"), null);
+    Awaitility.await()
+        .atMost(Cluster.START)
+        .pollInterval(Duration.ofSeconds(1))
+        .ignoreExceptions()
+        .until(() -> {
+          await(client.confirmTime(Instant.now()));
+          return !status("dated").endings().isEmpty();
+        });
+
+    assertThat("" + status("held").endings())
+        .contains("had stopped", "except perhaps in a later gap");
+    assertThat("" + status("dated").endings()).contains("its end date", "moved that end later");
   }
 
   private static Target of(String patient) {

@@ -143,6 +143,17 @@ class MixedReleasesTest {
   }
 
   @Test
+  void aLeaderThatWouldCallEveryHoldOpenIsNotAsked() {
+    node.leader = "n2";
+    hear("n2", 7);
+    Request.Builder query = Request.newBuilder();
+    query.getListHoldsBuilder().setLimit(1).addClosedOf(1);
+
+    assertThat(node.offer(query.build()).resultNow().getRejection().getReason())
+        .contains("newer than its leader");
+  }
+
+  @Test
   void aLeaderOfVersion4IsPassedCallsWhole() throws InvalidProtocolBufferException {
     node.leader = "n2";
     hear("n2", 4);

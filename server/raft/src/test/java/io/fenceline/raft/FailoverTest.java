@@ -112,6 +112,27 @@ class FailoverTest {
     }
   }
 
+  @Test
+  void theLeadingSiteDoesNotAttractTheLeadFromAnOlderRelease() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Node east = cluster.nodes.getFirst();
+      for (Node node : cluster.nodes) {
+        node.settings = options -> options.sites(node.equals(east) ? "east" : "west", "east");
+      }
+      cluster.start();
+      east.stop();
+      cluster.commitAmong(cluster.others(east), 1);
+      Node older = cluster.leaderAmong(cluster.others(east));
+      long term = older.log.term();
+      east.start();
+      east.log.followsOlderRelease(true);
+      cluster.awaitOpen();
+      Thread.sleep(Duration.ofSeconds(14));
+
+      assertThat(older.log.term()).isEqualTo(term);
+    }
+  }
+
   /** It has every entry on its disk, but would serve nobody until it had applied them. */
   @Test
   void theLeadReturnsToItsSiteOnlyOnceTheNodeThereHasReplayed() throws Exception {

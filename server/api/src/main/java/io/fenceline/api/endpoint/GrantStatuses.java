@@ -31,6 +31,9 @@ record GrantStatuses(PastRecords records, @Nullable Long holdsOmittedThrough) {
   /** Who revokes a grant at its end. No token can have this name. */
   private static final String END_DATE = "(end date)";
 
+  /** A lift or a grant may have been lost there. */
+  private static final String EXCEPT_IN_A_GAP = ", except perhaps in a later gap of the history";
+
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss 'UTC'", Locale.ROOT).withZone(UTC);
 
@@ -77,9 +80,7 @@ record GrantStatuses(PastRecords records, @Nullable Long holdsOmittedThrough) {
         new Remark(
             proof.id(),
             text.formatted(proof.id(), since(proof))
-                + (records.precedesGap(proof)
-                    ? ", except perhaps in a later gap of the history"
-                    : "")));
+                + (records.precedesGap(proof) ? EXCEPT_IN_A_GAP : "")));
     Recovery recovery = records.recoveryBefore(stop.start());
     if (recovery != null && past.wasHeldBy(recovery, stop.start(), end) == Known.PERHAPS) {
       remarks.add(
@@ -141,14 +142,19 @@ record GrantStatuses(PastRecords records, @Nullable Long holdsOmittedThrough) {
       text.append("a revoke from the recovery's gap, which was repeated at ").append(accepted);
     } else {
       text.append(cause(receipt, accepted)).append(doubt(at, past));
+      if (receipt.requester().equals(END_DATE) && !doubt(at, past).isEmpty()) {
+        text.append("; if the gap moved that end later, it had access for longer");
+      }
     }
     // The holds of earlier lives are not looked for, since that could lead far into the archive.
     Stop stop = Long.valueOf(at).equals(past.lastEnd()) ? past.stopBefore(at) : null;
     if (stop != null && stop.receipt().id() != at) {
       long id = stop.receipt().id();
       text.append(
-          "; %s %d had stopped its access since %s"
-              .formatted(records.isRecovery(id) ? "recovery" : "hold", id, since(stop.receipt())));
+              "; %s %d had stopped its access since %s"
+                  .formatted(
+                      records.isRecovery(id) ? "recovery" : "hold", id, since(stop.receipt())))
+          .append(stop.receipt().cluster().equals(receipt.cluster()) ? "" : EXCEPT_IN_A_GAP);
     }
     return new Remark(at, text.toString());
   }

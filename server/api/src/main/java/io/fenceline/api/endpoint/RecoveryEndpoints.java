@@ -216,7 +216,10 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
             : null,
         page.getEndedList().stream()
             .map(grant ->
-                new Recovered.Ended(RevokeReplies.named(grant.getTarget()), grant.getNumber()))
+                new Recovered.Ended(
+                    RevokeReplies.named(grant.getTarget()),
+                    grant.getNumber(),
+                    grant.hasRevokes() ? grant.getRevokes() : null))
             .toList());
   }
 

@@ -5,6 +5,7 @@ import io.fenceline.log.ledger.Footprints;
 import io.fenceline.log.ledger.Footprints.Footprint;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RequestCosts;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
@@ -63,6 +64,11 @@ public final class RequestWeigher {
         return;
       }
       answer = growingUntil(request.getGrant(), answer);
+    } else if (request.getLookup().hasTrial()) {
+      answer = newApps.admit(Requests.tried(request).getGrant(), caller, reply, nowNanos);
+      if (answer == null) {
+        return;
+      }
     }
     intake.offer(
         new Intake.PendingRequest(

@@ -297,7 +297,10 @@ record Confirmations(
         bytes += listed.getSerializedSize();
       } else if (!unconfirmed && recoveredNumber(grant) != Epochs.NO_NUMBER) {
         Target target = recoveries.targetOf(patient, grant);
-        page.addEndedBuilder().setTarget(target).setNumber(recoveredNumber(grant));
+        page.addEndedBuilder()
+            .setTarget(target)
+            .setNumber(recoveredNumber(grant))
+            .setRevokes(CellValues.count(epochs.cells().get(recoveredNumber(grant))));
         bytes += target.getSerializedSize();
       }
     }

@@ -95,3 +95,11 @@ A second model read that argument for 0.6.0, and found no way round it. It tried
 tickets would have to read as held or foreign meanwhile, and those are copied, as in the table above.
 
 The other part, about 200 revokes that end nothing, is each time a real revoke of the app, for which a log that had lost nothing would purge the same data. No fix is left to try.
+
+## For 0.6.1
+
+The argument above says that only a refusal could ask which revoke is meant. A reviewer saw that a hold can ask too, and
+stops the app by the same deadline. Until the gap is forgotten, `fenceline revoke --app` holds the app and exits with 4.
+`hold revoke` then makes a new revoke, and `recover apply --app` a repeat. If the log does not say within 5 s whether it
+was recovered, the command revokes. `RestoreStepsIT.doubtsAfterARecoveryHoldAndRevokeNothing` runs it. The API, the
+console and a file's rows are as before, so the expected failure stays.

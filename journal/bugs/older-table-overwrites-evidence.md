@@ -28,3 +28,10 @@ script holds.
 
 Each start reads the old file once, in the background. That time was not measured. A table is still passed over if the
 recovered state has a higher position, even one of the other history.
+
+## For 0.6.1
+
+`recover apply` now reads a table from an earlier position too. In one history it can show no higher count, so one that
+does is from a log that went back. A number there may mean another grant, so the command holds what it shows and revokes
+nothing. `RestoreStepsIT.doubtsAfterARecoveryHoldAndRevokeNothing` runs it. Holds in such a table are still passed over,
+since they cannot be told from holds that were lifted.

@@ -45,3 +45,10 @@ that while the cell never moved, so the reader now takes it out of both.
 
 Such a hold takes two cycles, so after about 50 of them the band is full. The cell then stays as it is, whether it shows a hold or not.
 `aSecondRecoveryFindsAHoldOnAGrantThatTheFirstHadYetToConfirm` runs the commands. `recovery.pml` was not extended, since no verdict changes.
+
+## For 0.6.1
+
+A reviewer proposed that the band's last step should always show a hold. Counting the turns showed that it does: the
+last step ends at 413, which shows one. The hole was a cell that enters a recovery with its band full already. The
+reader now takes any cell in a full band as held, which costs at most a needless hold and changes no entry.
+`CarriedCellsTest` tries every value. A table still cannot name someone who has no number.

@@ -85,6 +85,18 @@ class OneWrongClockTest extends OnOneNode {
   }
 
   @Test
+  void norDoesItDateAHoldOrTheStartOfAGapEarly() {
+    grant(LABS, 0, 0);
+    hearHosts(0, -3_600);
+    long before = trueMicros();
+
+    node.ask(HoldsTest.holding("case", LABS).build());
+
+    assertThat(node.ledger.holds().oldestMicros()).isBetween(before - 1_000, trueMicros());
+    assertThat(node.ledger.time().lastOrderedMicros()).isBetween(before - 1_000, trueMicros());
+  }
+
+  @Test
   void anEndThatOnlyTheNodesHaveReachedIsHeldAndTheDoubtIsShown() {
     grant(LABS, trueMicros() + SECOND, 0);
 

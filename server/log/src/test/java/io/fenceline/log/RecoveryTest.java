@@ -294,9 +294,31 @@ class RecoveryTest {
     assertThat(node.ledger.revokeCount()).as("revoked at its end").isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEndThatTheGapMayHaveMovedIsOnlyHeldUntilTheTimeIsConfirmed(boolean wasExtended) throws IOException {
+    recoverPastTheEnd();
+    node.ask(OPEN);
+    node.skip(Duration.ofHours(1));
+    assertThat(node.ledger.revokeCount()).as("revoked before the time was confirmed").isZero();
+    assertThat(node.doubtsTheTime()).isTrue();
+    assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
+    assertThat(CellValues.isHeld(node.ledger.cells().get(0))).isTrue();
+    if (wasExtended) {
+      extend(60_000_000, 86_400_000_000L);
+    }
+
+    assertThat(node.confirmTime(node.wallMicros()).getDone()).isTrue();
+
+    assertThat(node.ledger.revokeCount()).isEqualTo(wasExtended ? 0 : 1);
+    assertThat(CellValues.isHeld(node.ledger.cells().get(0))).isFalse();
+    assertThat(node.doubtsTheTime()).isFalse();
+  }
+
   @Test
   void noConfirmationGetsAheadOfAnEndThatWaitedForTheOpening() throws IOException {
     recoverPastTheEnd();
+    assertThat(node.confirmTime(node.wallMicros()).getDone()).isTrue();
     var early = node.offer(confirming(0));
     var _ = node.offer(OPEN);
     var close = node.offer(confirming(0));

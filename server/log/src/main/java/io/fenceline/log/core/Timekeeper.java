@@ -60,7 +60,7 @@ final class Timekeeper {
 
   /** For a leader. */
   EndTime endTime() {
-    return read(true).ends();
+    return read(true).ends().holdingFrom(ledger.time().endsHeldFromMicros());
   }
 
   /** A node that hears its leader and too few others goes by the committed time. */

@@ -38,7 +38,9 @@ record Gaps(HeadRow.Builder head) {
   void noteRequest(Moment ordered) {
     if (RowsVersion.entries(head) >= FIRST_ENTRY_VERSION) {
       recordEarlierRestores(ordered);
-      head.setLastOrderedMicros(ordered.getEarliestMicros());
+      // A recovery confirms only grants from before this, so one slow host must not set it back.
+      long earliest = ordered.getEarliestMicros();
+      head.setLastOrderedMicros(Math.max(earliest, RequestTime.surelyMicros(ordered, earliest)));
     }
   }
 

@@ -133,7 +133,7 @@ record HoldRequests(
         .setReason(event.getReason())
         .setRequester(event.getRequester())
         .setRank(rank)
-        .setPlacedMicros(event.getAccepted().getEarliestMicros())
+        .setPlacedMicros(RequestTime.stampMicros(event.getAccepted()))
         .setBar(event.getBar())
         .build();
   }

@@ -555,6 +555,9 @@ public final class Ledger {
     emit(Event.newBuilder().setFounded(head.getFounded()));
     if (recovered) {
       holds.reach(HoldsStage.HOLDS_STAGE_ON);
+      if (ends.nextMicros() != Long.MAX_VALUE || !doubtedEnds.isEmpty()) {
+        time.holdEndsFrom(head.getRecovery().getStatement().getFromMicros());
+      }
       recoveries.recordHold(revokeRequests, founded.getAt());
       applyOwed(founded.getAt());
     }

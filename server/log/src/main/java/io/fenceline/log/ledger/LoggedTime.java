@@ -9,6 +9,8 @@ import java.util.Optional;
 public final class LoggedTime {
   static final int FIRST_ENTRY_VERSION = 8;
 
+  private static final int FIRST_VERSION_OF_GAPS_DOUBT = 9;
+
   /** Earlier entries kept a doubt's other parts in these settings. */
   private static final String JUMP_AHEAD = "clock-jump-ahead";
 
@@ -36,6 +38,9 @@ public final class LoggedTime {
     LogTime time = head.getTime();
     long wall = time.getWallMicros();
     boolean disputed = time.getSplitMicros() != 0 || time.getHostsBehindMicros() != 0;
+    if (isKnown() && endsHeldFromMicros() < time.getLeastMicros()) {
+      time = time.toBuilder().setLeastMicros(endsHeldFromMicros()).build();
+    }
     if (!disputed && time.getLeastMicros() == wall && time.getMostMicros() == wall) {
       return Optional.empty();
     }
@@ -47,6 +52,18 @@ public final class LoggedTime {
       bounds.setMostMicros(Math.max(time.getMostMicros(), wall + time.getSplitMicros()));
     }
     return Optional.of(bounds.build());
+  }
+
+  /** No later end may be revoked until the time is confirmed. It is the largest number if any may. */
+  public long endsHeldFromMicros() {
+    return head.getEndsHeldFromMicros() == 0 ? Long.MAX_VALUE : head.getEndsHeldFromMicros();
+  }
+
+  /** A recovery has lost whatever extended an end after this time. */
+  void holdEndsFrom(long micros) {
+    if (RowsVersion.entries(head) >= FIRST_VERSION_OF_GAPS_DOUBT) {
+      head.setEndsHeldFromMicros(Math.clamp(micros, 1, endsHeldFromMicros()));
+    }
   }
 
   /** A time that had passed when the last request was put in order, or 0. */
@@ -79,13 +96,16 @@ public final class LoggedTime {
     } else if (!time.getConfirmed() && time.getTrustedMicros() != last().getTrustedMicros()) {
       return;
     }
+    if (time.getConfirmed()) {
+      head.clearEndsHeldFromMicros();
+    }
     head.clearJumpMicros().setTime(time.toBuilder().clearConfirmed());
   }
 
   /** A restore founds a new cluster with no live grant, so it starts from its own clocks. */
   void forget() {
     if (RowsVersion.entries(head) >= FIRST_ENTRY_VERSION) {
-      head.clearTime().clearJumpMicros();
+      head.clearTime().clearJumpMicros().clearEndsHeldFromMicros();
     }
   }
 

@@ -49,6 +49,13 @@ public record EndTime(
     return new EndTime(surely, likely, false, surely, wall);
   }
 
+  /** The same for a log that takes holds, and may revoke no end after that time. */
+  public EndTime holdingFrom(long micros) {
+    return surelyMicros <= micros
+        ? this
+        : new EndTime(Math.max(passedMicros, likelyMicros), likelyMicros, true, micros, wallMicros);
+  }
+
   /** For a request's entry. */
   public Decided decided() {
     return Decided.newBuilder()

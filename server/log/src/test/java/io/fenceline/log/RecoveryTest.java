@@ -296,7 +296,8 @@ class RecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anEndThatTheGapMayHaveMovedIsOnlyHeldUntilTheTimeIsConfirmed(boolean wasExtended) throws IOException {
+  void anEndThatTheGapMayHaveMovedIsOnlyHeldUntilTheTimeIsConfirmed(boolean wasExtended)
+      throws IOException {
     recoverPastTheEnd();
     node.ask(OPEN);
     node.skip(Duration.ofHours(1));

@@ -54,7 +54,9 @@ public final class LoggedTime {
     return Optional.of(bounds.build());
   }
 
-  /** No later end may be revoked until the time is confirmed. It is the largest number if any may. */
+  /**
+   * No later end may be revoked until the time is confirmed. It is the largest number if any may.
+   */
   public long endsHeldFromMicros() {
     return head.getEndsHeldFromMicros() == 0 ? Long.MAX_VALUE : head.getEndsHeldFromMicros();
   }

@@ -32,9 +32,9 @@ final class RequestTime {
   }
 
   /**
-   * The time to record for a grant or a hold. A decision that is dated later may end it, so this is the
-   * latest that is possible. A narrow moment's early edge stands for that, which keeps a grant in
-   * order with the receipt of a hold that follows at once.
+   * The time to record for a grant or a hold. A decision that is dated later may end it, so this is
+   * the latest that is possible. A narrow moment's early edge stands for that, which keeps a grant
+   * in order with the receipt of a hold that follows at once.
    */
   static long stampMicros(Moment ordered) {
     long earliest = ordered.getEarliestMicros();

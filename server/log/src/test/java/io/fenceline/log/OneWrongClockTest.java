@@ -129,6 +129,40 @@ class OneWrongClockTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isOne();
   }
 
+  /** The outage took ten hours, and to the nodes it seems to have taken so many seconds. */
+  @ParameterizedTest
+  @ValueSource(longs = {5, 3_600})
+  void hostsShowAnOutageThatTheNodesClocksHide(long seemingSeconds) throws IOException {
+    grant(LABS, trueMicros() + DAY / 4, 0);
+    reboot(seemingSeconds * SECOND, 0);
+    bootedMicros += (36_000 - seemingSeconds) * SECOND;
+
+    for (int turn = 0; turn < 15; turn++) {
+      hearHosts(0, 0, -36_000);
+      node.pass(100);
+    }
+    node.elect();
+    node.pass(200);
+
+    assertThat(isHeld()).as("stopped after its end").isTrue();
+    assertThat(node.doubtsTheTime()).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  @Test
+  void hostsThatRunAheadHoldNothingOnceTheyHaveBorneTheNodesOut() throws IOException {
+    grant(LABS, trueMicros() + DAY / 4, 0);
+    reboot(5 * SECOND, 0);
+    hearHosts(0, 0, 86_400);
+    node.pass(100);
+
+    hearHosts(86_400, 86_400, 86_400);
+    node.pass(1_500);
+
+    assertThat(node.ledger.position()).isZero();
+    assertThat(node.doubtsTheTime()).isFalse();
+  }
+
   @Test
   void anOperatorDecidesBetweenThem() throws IOException {
     grant(LABS, trueMicros() + DAY / 2, 0);

@@ -368,6 +368,14 @@ class WrongClocksTest extends OnOneNode {
     node.skip(Duration.ofHours(10));
     assertThat(told).isEmpty();
 
+    // It replays a step that was taken back long ago.
+    commit(
+        LogEntry.newBuilder()
+            .setVersion(Ledger.FORMAT_VERSION)
+            .setTime(node.ledger.time().last().toBuilder().setWallMicros(2 * HOUR_MICROS)));
+    node.pass(1_100);
+    assertThat(told).isEmpty();
+
     // A leader that has rebooted commits an outage that it has not measured.
     LogTime unmeasured =
         node.ledger.time().last().toBuilder()

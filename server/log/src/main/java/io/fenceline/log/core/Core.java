@@ -301,7 +301,7 @@ public final class Core {
       }
       if (leader != null) {
         time.lead(leader::propose, nowNanos);
-      } else if (!knownLeader.isEmpty()) {
+      } else if (!knownLeader.isEmpty() && !knownLeader.equals(setting.node())) {
         time.follow(
             versions.isOlder(knownLeader),
             own -> versions.send(knownLeader, PeerMessage.newBuilder().setMeasured(own)),

@@ -1,6 +1,7 @@
 package io.fenceline.log.core;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.LoggedTime;
 import io.fenceline.log.time.CredentialTime;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostsTime;
@@ -45,6 +46,10 @@ final class Timekeeper {
   private long proposedNanos;
   private long toldNanos;
   private boolean doubted;
+
+  /** For a leader: as in {@code LogTime}. Clocks that are behind make an outage look shorter. */
+  private boolean unwitnessed;
+
   private @Nullable CredentialTime credentials;
 
   /** When this node last followed a leader of an earlier release. */
@@ -60,7 +65,10 @@ final class Timekeeper {
 
   /** For a leader. */
   EndTime endTime() {
-    return read(true).ends().holdingFrom(ledger.time().endsHeldFromMicros());
+    Reading now = read(true);
+    EndTime ends = now.ends().holdingFrom(ledger.time().endsHeldFromMicros());
+    long aheadMicros = now.time().getHostsAheadMicros();
+    return aheadMicros == 0 ? ends : ends.possiblyAt(ends.wallMicros() + aheadMicros);
   }
 
   /** A node that hears its leader and too few others goes by the committed time. */
@@ -87,8 +95,11 @@ final class Timekeeper {
         clock.read(clocks.bootNanos(), wallMicros, counts, logged, leads && !isVouchedFor);
     HostsTime hosts = setting.hostsTime().apply(new Stamp(clocks.bootNanos(), nodes.likely()));
     boolean takesHolds = ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON;
+    unwitnessed &= !(known && hosts.bearOut(wallMicros));
     LogTime time =
         measured.toBuilder()
+            .setUnwitnessed(unwitnessed)
+            .setHostsAheadMicros(takesHolds && unwitnessed ? hosts.aheadMicros(wallMicros) : 0)
             .setSplitMicros(nodes.splitMicros())
             .setHostsBehindMicros(
                 takesHolds && hosts.areBehind() ? nodes.likelyMicros() - hosts.passedMicros() : 0)
@@ -135,6 +146,7 @@ final class Timekeeper {
   void beginTerm() {
     proposed = null;
     if (ledger.time().isKnown()) {
+      unwitnessed = clock.measured().isEmpty() || ledger.time().last().getUnwitnessed();
       var _ = read(true);
     }
   }
@@ -147,7 +159,9 @@ final class Timekeeper {
     if (now.isKnown()
         && (proposed == null
             || nowNanos - proposedNanos
-                >= (isDisputed(now.time()) || isDisputed(proposed) ? TELL_NANOS : COMMIT_NANOS)
+                >= (LoggedTime.isDisputed(now.time()) || LoggedTime.isDisputed(proposed)
+                    ? TELL_NANOS
+                    : COMMIT_NANOS)
             || isNews(now.time(), proposed))) {
       proposed = now.time();
       proposedNanos = nowNanos;
@@ -155,10 +169,6 @@ final class Timekeeper {
           LogEntry.newBuilder().setTime(now.time()),
           answer -> proposed = answer == null ? null : proposed);
     }
-  }
-
-  private static boolean isDisputed(LogTime time) {
-    return time.getSplitMicros() != 0 || time.getHostsBehindMicros() != 0;
   }
 
   private static boolean isNews(LogTime now, LogTime before) {
@@ -180,7 +190,9 @@ final class Timekeeper {
     long more =
         (own.getLeastMicros() - own.getWallMicros())
             - (logged.getLeastMicros() - logged.getWallMicros());
-    if (more > TELL_MICROS && nowNanos - toldNanos >= TELL_NANOS) {
+    // A follower that is still replaying would answer a doubt that may long have ended.
+    boolean isCurrent = LogClock.isNear(own.getWallMicros(), logged.getWallMicros());
+    if (isCurrent && more > TELL_MICROS && nowNanos - toldNanos >= TELL_NANOS) {
       toldNanos = nowNanos;
       tellLeader.accept(own);
     }
@@ -203,6 +215,7 @@ final class Timekeeper {
                   .formatted(clocks)));
       return;
     }
+    unwitnessed = false;
     LogTime.Builder time =
         LogTime.newBuilder()
             .setWallMicros(wallMicros)

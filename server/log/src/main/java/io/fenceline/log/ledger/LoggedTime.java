@@ -33,23 +33,30 @@ public final class LoggedTime {
     return head.getTime();
   }
 
+  /** Whether clocks disagreed at that time, and no majority decided between them. */
+  public static boolean isDisputed(LogTime time) {
+    return time.getSplitMicros() != 0
+        || time.getHostsBehindMicros() != 0
+        || time.getHostsAheadMicros() != 0;
+  }
+
   /** The last time, if it was in doubt, with bounds that take in every cause of that. */
   public Optional<LogTime> doubt() {
     LogTime time = head.getTime();
     long wall = time.getWallMicros();
-    boolean disputed = time.getSplitMicros() != 0 || time.getHostsBehindMicros() != 0;
     if (isKnown() && endsHeldFromMicros() < time.getLeastMicros()) {
       time = time.toBuilder().setLeastMicros(endsHeldFromMicros()).build();
     }
-    if (!disputed && time.getLeastMicros() == wall && time.getMostMicros() == wall) {
+    if (!isDisputed(time) && time.getLeastMicros() == wall && time.getMostMicros() == wall) {
       return Optional.empty();
     }
     LogTime.Builder bounds = time.toBuilder();
     if (time.getHostsBehindMicros() != 0) {
       bounds.setLeastMicros(Math.min(time.getLeastMicros(), wall - time.getHostsBehindMicros()));
     }
-    if (time.getSplitMicros() != 0) {
-      bounds.setMostMicros(Math.max(time.getMostMicros(), wall + time.getSplitMicros()));
+    long laterMicros = Math.max(time.getSplitMicros(), time.getHostsAheadMicros());
+    if (laterMicros != 0) {
+      bounds.setMostMicros(Math.max(time.getMostMicros(), wall + laterMicros));
     }
     return Optional.of(bounds.build());
   }

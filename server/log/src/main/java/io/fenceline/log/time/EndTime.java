@@ -56,6 +56,13 @@ public record EndTime(
         : new EndTime(Math.max(passedMicros, likelyMicros), likelyMicros, true, micros, wallMicros);
   }
 
+  /** The same for a log that takes holds, if the time may also be as late as that. */
+  public EndTime possiblyAt(long micros) {
+    return micros <= likelyMicros
+        ? this
+        : new EndTime(micros, micros, true, surelyMicros, wallMicros);
+  }
+
   /** For a request's entry. */
   public Decided decided() {
     return Decided.newBuilder()

@@ -127,7 +127,8 @@ public final class HostClockSamples {
     long[] ends = hosts.stream().mapToLong(Interval::latestMicros).sorted().toArray();
     int most = hosts.size() / 2;
     boolean behind = nodes.time().earliestMicros() - ends[most] > WallClocks.SAME_MICROS;
-    return new HostsTime(starts[most], behind && !isOutvoted(nodes, latest));
+    return new HostsTime(
+        starts[most], starts[hosts.size() - 1 - most], behind && !isOutvoted(nodes, latest));
   }
 
   /** A host that is between two agents is still read, and so still counts. */

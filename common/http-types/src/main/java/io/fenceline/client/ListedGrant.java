@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param ends when the log will revoke it, if it is live and has an end
  * @param granted when it was made live, if it is. Repeating a live grant does not move this.
  * @param grantedBefore in place of that, if a release before 0.3.0 made it live. Both are null
- *     until the log's first change after the upgrade.
+ *     until the log's first change after the upgrade. Both are set if the time was in doubt, and it
+ *     may have been made much earlier.
  * @param hold an open hold that covers it, if there is one
  */
 public record ListedGrant(

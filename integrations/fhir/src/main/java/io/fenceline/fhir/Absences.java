@@ -142,12 +142,14 @@ final class Absences {
 
   /** Whether the files are from before the export that took the grant away. */
   private boolean isOlder(Consent consent, Target grant) {
-    Export files = facts.source() == SourceFacts.Source.WHOLE ? export : export.asOld(consent.version());
+    Export files =
+        facts.source() == SourceFacts.Source.WHOLE ? export : export.asOld(consent.version());
     return files.predates(known)
         || (isMissed(consent, grant)
             && withdrawals(grant)
                 .map(one -> one.version().written())
-                .anyMatch(written -> written.isAfter(files.newest()) && !files.beganAfterStamp(written)));
+                .anyMatch(
+                    written -> written.isAfter(files.newest()) && !files.beganAfterStamp(written)));
   }
 
   private boolean confirms(Consent consent, Target grant) {

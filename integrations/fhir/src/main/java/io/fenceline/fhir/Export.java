@@ -48,7 +48,10 @@ record Export(
     return asOf().isBefore(theirs) && newest.isBefore(theirs);
   }
 
-  /** Files that are no whole export may be of any ages, so only a version's own time says how old it is. */
+  /**
+   * Files that are no whole export may be of any ages, so only a version's own time says how old it
+   * is.
+   */
   Export asOld(Version version) {
     return new Export(began, isSworn, version.written(), isPaged, showsDeletions, covers);
   }

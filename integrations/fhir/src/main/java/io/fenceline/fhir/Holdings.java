@@ -117,7 +117,9 @@ final class Holdings {
 
   /** A live grant that has been revoked since some version was written is the newer of the two. */
   boolean isMadeAgainSince(Target live, @Nullable Instant written) {
-    return written != null && state(live).epoch() > 0 && history.wasRevokedSince(live, written);
+    return written != null
+        && state(live).epoch() > 0
+        && history.wasRevokedSince(live, written, made(live));
   }
 
   /**
@@ -140,9 +142,26 @@ final class Holdings {
 
   /** It goes for a grant whose ticket a hold hides, too. */
   boolean wasMadeAfter(Target grant, Instant time) {
+    return made(grant).isAfter(time);
+  }
+
+  /**
+   * Whether it was made while the log doubted the time, so that no outside time is surely older.
+   */
+  boolean isDatedInDoubt(Target grant) {
     return listed().stream()
         .anyMatch(one ->
-            one.target().equals(grant) && one.granted() != null && one.granted().isAfter(time));
+            one.target().equals(grant) && one.granted() != null && one.grantedBefore() != null);
+  }
+
+  /** A time that had come when the grant was made, which is the first of all if none is known. */
+  private Instant made(Target grant) {
+    return listed().stream()
+        .filter(one -> one.target().equals(grant) && one.grantedBefore() == null)
+        .map(ListedGrant::granted)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(Instant.MIN);
   }
 
   List<Target> liveGrants() {

@@ -273,8 +273,9 @@ final class Pauses {
                 !denial.onlyWithdraws()
                     || !held.isMadeAgainSince(grant, denial.version().updated()))
             .filter(grant ->
-                held.isOlderThan(
-                    grant, denial.loaded().plusSeconds(ConsentReader.CLOCK_SLACK_SECONDS)));
+                held.isDatedInDoubt(grant)
+                    || held.isOlderThan(
+                        grant, denial.loaded().plusSeconds(ConsentReader.CLOCK_SLACK_SECONDS)));
     Stream<Target> permittedEarlier =
         plan.givers.entrySet().stream()
             .filter(one ->

@@ -26,10 +26,16 @@ record RevokeHistory(FencelineClient client) {
 
   /**
    * Counts only a revoke that surely came later, to the second in which FHIR often gives its times.
-   * A search also finds one whose time a wrong clock has widened past {@code from}.
+   * A search also finds one whose time a wrong clock has widened past {@code from}. That counts if
+   * it has not also been widened past the grant that followed, which is then surely the newer.
    */
-  boolean wasRevokedSince(Target grant, Instant from) {
-    return any(grant, from, receipt -> receipt.accepted().earliest().isAfter(from.minusSeconds(1)));
+  boolean wasRevokedSince(Target grant, Instant from, Instant granted) {
+    return any(
+        grant,
+        from,
+        receipt ->
+            receipt.accepted().earliest().isAfter(from.minusSeconds(1))
+                || receipt.accepted().latest().minusSeconds(1).isBefore(granted));
   }
 
   /**

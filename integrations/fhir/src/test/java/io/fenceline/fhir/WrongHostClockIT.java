@@ -68,6 +68,21 @@ class WrongHostClockIT {
     }
   }
 
+  @Test
+  void anOlderDenialHoldsNoGrantThatWasMadeAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      FencelineClient client = withAHostOffBy(Duration.ofHours(-1), cluster);
+      await(client.grant(new Grant(DIARY, 0)));
+      client.revoke(DIARY).await();
+      await(client.grant(new Grant(DIARY, 1)));
+
+      deny(client, Instant.now().minus(Duration.ofMinutes(30)));
+
+      assertThat(await(client.lookUp(DIARY)).ticket()).isNotNull();
+      assertThat(await(client.lookUp(DIARY)).hold()).isNull();
+    }
+  }
+
   private static FencelineClient withAHostOffBy(Duration error, TestCluster cluster)
       throws Exception {
     cluster.addHost("right");

@@ -8,6 +8,7 @@ import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.LiftRequest;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.StoreRequest;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.time.Interval;
 import java.io.IOException;
@@ -161,6 +162,39 @@ class OneWrongClockTest extends OnOneNode {
 
     assertThat(node.ledger.position()).isZero();
     assertThat(node.doubtsTheTime()).isFalse();
+  }
+
+  @Test
+  void aGrantThatIsDatedByTheLaterOfThemSaysSo() throws IOException {
+    grant(OTHER, 0, 0);
+    reboot(40 * SECOND, DAY);
+    grant(LABS, 0, 0);
+
+    var doubted = node.ask(Request.newBuilder().setList(LABS).build()).getListed(0);
+    var earlier = node.ask(Request.newBuilder().setList(OTHER).build()).getListed(0);
+
+    assertThat(doubted.getGrantedBeforeMillis()).isEqualTo(doubted.getGrantedMillis()).isPositive();
+    assertThat(earlier.getGrantedBeforeMillis()).isZero();
+  }
+
+  @Test
+  void aStoreThatIsRetiredAfterARevokeIsReportedWhateverThatRevokesTime() {
+    var store =
+        StoreRequest.newBuilder().setName("lake").setOwner("team").setEraseWithinSeconds(60);
+    node.ask(
+        Request.newBuilder().setStore(store.setAction(StoreRequest.Action.ACTION_DECLARE)).build());
+    long revoke = node.revoke(LABS);
+    node.ask(
+        Request.newBuilder().setStore(store.setAction(StoreRequest.Action.ACTION_RETIRE)).build());
+
+    Request.Builder query = Request.newBuilder();
+    query
+        .getErasuresBuilder()
+        .addRevokesBuilder()
+        .setId(revoke)
+        .setAcceptedMicros(trueMicros() + DAY);
+
+    assertThat(node.ask(query.build()).toString()).contains("lake");
   }
 
   @Test

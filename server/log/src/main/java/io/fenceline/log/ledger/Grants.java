@@ -134,6 +134,8 @@ final class Grants {
                 .build();
         List<Integer> spellings = epochs.find(patient, named);
         boolean undated = epochs.isLive(grant) && grant.getGrantedMillis() == 0;
+        long atLatest =
+            epochs.isLive(grant) && grant.getGrantedInDoubt() ? grant.getGrantedMillis() : 0;
         HoldStub hold = holdOver(patient, named);
         listed.add(
             ListedGrant.newBuilder()
@@ -147,7 +149,7 @@ final class Grants {
                 .setHold(hold.getId())
                 .setHoldCase(hold.getCaseReference())
                 .setUnconfirmed(epochs.isLive(grant) && recoveries.isUnconfirmed(grant))
-                .setGrantedBeforeMillis(undated ? head.getUndatedBeforeMillis() : 0)
+                .setGrantedBeforeMillis(undated ? head.getUndatedBeforeMillis() : atLatest)
                 .build());
       }
     }
@@ -328,7 +330,7 @@ final class Grants {
       grantedAgain += places.isEmpty() ? 0 : 1;
       places.removeIf(other -> epochs.of(patient.get(other)) != expectedEpoch);
       place = places.isEmpty() ? add(patient, target) : places.getFirst();
-      makeLive(patient, place, expectedEpoch, RequestTime.stampMicros(ordered));
+      makeLive(patient, place, expectedEpoch, ordered);
       ends.set(patient, place, item, true, ordered);
     }
     return inTime ? null : Refusal.REFUSAL_END_PASSED;
@@ -351,13 +353,15 @@ final class Grants {
         app.number, target.getScope(), Epochs.NO_NUMBER, epochs.base(patient, target));
   }
 
-  private void makeLive(Patient patient, int place, int epoch, long nowMicros) {
+  private void makeLive(Patient patient, int place, int epoch, Moment ordered) {
     if (numbers.needsNumber(patient.get(place))) {
       patient.replace(place, numbers.numbered(patient.get(place)));
     }
     if (isRecording()) {
-      patient.grantAndRecordIn(place, epoch, nowMicros / 1_000);
-      MisdatedHolds.noteGrant(head, nowMicros / 1_000);
+      long millis = RequestTime.stampMicros(ordered) / 1_000;
+      patient.grantAndRecordIn(place, epoch, millis);
+      patient.doubtDate(place, RequestTime.isStampInDoubt(ordered));
+      MisdatedHolds.noteGrant(head, millis);
     } else {
       patient.grantIn(place, epoch);
     }

@@ -237,6 +237,13 @@ final class Patient {
     changed = true;
   }
 
+  void doubtDate(int place, boolean inDoubt) {
+    if (grants.get(place).getGrantedInDoubt() != inDoubt) {
+      grants.set(place, grants.get(place).toBuilder().setGrantedInDoubt(inDoubt).build());
+      changed = true;
+    }
+  }
+
   void endAt(int place, long micros) {
     if (grants.get(place).getEndsMicros() != micros) {
       grants.set(place, grants.get(place).toBuilder().setEndsMicros(micros).build());

@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.protocol.pb.Moment;
+import io.fenceline.raft.time.WallClocks;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,6 +30,13 @@ final class RequestTime {
     return ordered.hasDecided()
         ? ordered.getDecided().getWallMicros()
         : ordered.getEarliestMicros();
+  }
+
+  /**
+   * Whether {@link #stampMicros} is ahead of the clocks, and so proves no event to be the earlier.
+   */
+  static boolean isStampInDoubt(Moment ordered) {
+    return stampMicros(ordered) - wallMicros(ordered) > WallClocks.SAME_MICROS;
   }
 
   /**

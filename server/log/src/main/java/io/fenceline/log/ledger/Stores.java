@@ -15,6 +15,7 @@ import io.fenceline.protocol.pb.StoreRequest;
 import io.fenceline.protocol.pb.StoreRow;
 import io.fenceline.protocol.pb.StoreStanding;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -73,7 +74,7 @@ public final class Stores {
     put(
         switch (request.getAction()) {
           case ACTION_DECLARE -> declared(request, nowMicros);
-          case ACTION_RETIRE -> owned(request).setRetiredMicros(nowMicros);
+          case ACTION_RETIRE -> retired(owned(request), nowMicros);
           case ACTION_RESET -> voided(owned(request), 1);
           case ACTION_STATE -> stated(owned(request), request, nowMicros, completeThrough);
           case UNRECOGNIZED -> throw new IllegalStateException("a store's action is unknown");
@@ -104,7 +105,7 @@ public final class Stores {
       // Retiring a store must not hide that it never erased what it held.
       boolean retiredBefore =
           row.getRetiredMicros() != 0
-              && (revokes.isEmpty() || row.getRetiredMicros() < revokes.firstEntry().getValue());
+              && (revokes.isEmpty() || wasRetiredBefore(row, revokes.firstEntry()));
       if (!retiredBefore) {
         report.addStores(
             standing(row, revokes, report.getThrough())
@@ -112,6 +113,18 @@ public final class Stores {
       }
     }
     return report;
+  }
+
+  private StoreRow.Builder retired(StoreRow.Builder row, long nowMicros) {
+    row.setRetiredMicros(nowMicros);
+    return hearsAdmissions() ? row.setRetiredAfter(head.getPosition()) : row;
+  }
+
+  /** One wrong clock can put a revoke's time ahead, so it counts only for want of a position. */
+  private static boolean wasRetiredBefore(StoreRow row, Map.Entry<Long, Long> revoke) {
+    return row.hasRetiredAfter()
+        ? row.getRetiredAfter() < revoke.getKey()
+        : row.getRetiredMicros() < revoke.getValue();
   }
 
   private static List<String> marksOf(StoreRow row) {

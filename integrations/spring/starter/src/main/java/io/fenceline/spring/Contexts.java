@@ -44,6 +44,11 @@ final class Contexts {
     all().stream().filter(Contexts::isWriting).forEach(EntityManager::flush);
   }
 
+  /** As {@link #flush}, but leaves out the application's own, which another thread may be using. */
+  static void flushBound() {
+    bound().stream().filter(Contexts::isWriting).forEach(EntityManager::flush);
+  }
+
   /** Whether the next flush will update the entity's row. */
   static boolean isChanged(GuardedEntity entity) {
     return all().stream().anyMatch(session -> isChanged(session, entity));

@@ -132,7 +132,7 @@ record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
 
   private static void flushEntities() {
     if (Libraries.HIBERNATE) {
-      Contexts.flush();
+      Contexts.flushBound();
     }
   }
 

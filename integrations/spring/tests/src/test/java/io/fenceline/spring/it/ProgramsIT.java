@@ -178,7 +178,7 @@ class ProgramsIT {
     for (Step step : outputSteps(run.played()).toList()) {
       Output output = outputs.get(step.argument());
       if (output == null) {
-        if (mustSucceed(run.played(), step)) {
+        if (mustSucceed(run, step)) {
           faults.add("a needless refusal of " + step.argument());
         }
         continue;
@@ -209,10 +209,13 @@ class ProgramsIT {
   }
 
   /** The manual lets a work save or send what it has from one source, and nothing is in doubt. */
-  private static boolean mustSucceed(Case played, Step output) {
+  private static boolean mustSucceed(Run run, Step output) {
+    Case played = run.played();
     List<Step> all = Step.all(played.anns().steps()).toList();
     if (output.argument().startsWith("bob")) {
-      return true;
+      // A stage that has joined its host's transaction rolls that back if it fails.
+      return !run.result().startsWith("failed")
+          || Step.all(played.host().steps()).noneMatch(step -> step.name().equals("transaction"));
     }
     long sources =
         all.stream()

@@ -2,6 +2,7 @@ package io.fenceline.guard.spi;
 
 import io.fenceline.guard.internal.intercept.ResultHooks;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one object in which a result can wait for its response: a future, or a {@code
@@ -24,4 +25,9 @@ public interface ResultHolder {
 
   /** Whatever is put in from now on goes straight to the response. */
   void connected();
+
+  /** Says that this thread's work will take the value's result, if that is a future. */
+  static @Nullable Object passedOn(@Nullable Object value) {
+    return ResultHooks.passedOn(value);
+  }
 }

@@ -3,6 +3,7 @@ package io.fenceline.spring;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.spi.ResultHolder;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -48,11 +49,11 @@ record AsyncMethods(Supplier<Guard> guard) {
     Work here = Work.orNull();
     if (!(((ProxyMethodInvocation) call).getUserAttribute(CALLER) instanceof Caller caller)
         || (here != null && here.outermost().equals(caller.work().outermost()))) {
-      return call.proceed();
+      return ResultHolder.passedOn(call.proceed());
     }
     Work task = Work.ofTask(guard.get(), caller.work(), caller.permit(), true);
     try (Permit.Scope work = task.limitedTo(caller.limit()).enterUntilEnd()) {
-      return call.proceed();
+      return ResultHolder.passedOn(call.proceed());
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Stream;
 
 /**
  * Tells a response who gave the results that were there before its handler had returned, and gives
@@ -55,8 +56,11 @@ final class EarlyResults implements ResultHolder {
   @Override
   public synchronized void taking() {
     Work taker = Work.orNull();
-    if (taker != null && takers.add(taker)) {
-      givers.forEach(giver -> give(giver, taker));
+    if (taker != null) {
+      // A task that passes the future on may be gone before the result comes.
+      Stream.of(taker, taker.lastReportedTo())
+          .filter(takers::add)
+          .forEach(each -> givers.forEach(giver -> give(giver, each)));
     }
   }
 

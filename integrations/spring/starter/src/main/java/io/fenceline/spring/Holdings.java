@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -55,6 +56,9 @@ final class Holdings {
   private volatile List<Holdings> waiters = List.of();
 
   private volatile boolean hasEnded;
+
+  /** For a plain task, all that its giver had when it began. */
+  private List<Ticket> atStart = List.of();
 
   private volatile Principal principal;
   private volatile boolean namedReader;
@@ -126,6 +130,24 @@ final class Holdings {
               .filter(each -> !each.hasEnded && !each.equals(outer))
               .toList();
     }
+  }
+
+  void noteStart() {
+    atStart = tickets();
+  }
+
+  /** Starts from what that task began with and has read itself, and follows nothing further. */
+  void copyKnownTo(Holdings task, List<Ticket> firm) {
+    Set<Ticket> known = new LinkedHashSet<>(firm);
+    known.addAll(task.atStart);
+    known.addAll(task.ticketsFrom(0));
+    depend(firm);
+    mayHaveSeen(List.copyOf(known));
+    Integration.addFetched(Objects.requireNonNull(unit), known);
+    for (Holdings each = task; each != null; each = each.outer) {
+      sources.addAll(each.sources.within(known));
+    }
+    show(List.copyOf(sources.ofReads()));
   }
 
   /** For a task that was given under that permit. */

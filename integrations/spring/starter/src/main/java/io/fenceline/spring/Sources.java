@@ -55,6 +55,24 @@ final class Sources {
     addOther(tickets);
   }
 
+  /** A copy of the sources that have no other tickets than these. */
+  synchronized Sources within(Set<Ticket> known) {
+    var copy = new Sources();
+    rows.keySet().stream().filter(known::containsAll).forEach(it -> copy.rows.put(it, 0L));
+    effects.keySet().stream().filter(known::containsAll).forEach(it -> copy.effects.put(it, 0L));
+    guesses.keySet().stream().filter(known::containsAll).forEach(it -> copy.guesses.put(it, 0L));
+    namedByEffects.stream().filter(known::contains).forEach(copy.namedByEffects::add);
+    return copy;
+  }
+
+  /** Takes such a copy. */
+  synchronized void addAll(Sources copy) {
+    rows.putAll(copy.rows);
+    effects.putAll(copy.effects);
+    guesses.putAll(copy.guesses);
+    namedByEffects.addAll(copy.namedByEffects);
+  }
+
   /** An effect's tickets include those of the work, so only new ones make it a source. */
   synchronized void addEffect(List<Ticket> tickets, List<Ticket> named) {
     namedByEffects.addAll(named);

@@ -7,6 +7,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Counts;
+import io.fenceline.guard.spi.Integration;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
@@ -139,8 +140,18 @@ public final class Work {
     if (Libraries.HIBERNATE) {
       Contexts.flush();
     }
+    Work around = CURRENT.get();
+    Permit permit = Permit.current();
+    // Its thread may outlive its starter, whose later reads are none of this job's.
+    Work starter =
+        around != null && around.role == Role.PLAIN_TASK && !isInEffect() ? around : null;
     Work work =
-        new Work(guard, CURRENT.get(), false, true, Principal.carried(Kind.JOB, Permit.current()));
+        starter == null
+            ? new Work(guard, around, false, true, Principal.carried(Kind.JOB, permit))
+            : new Work(guard, null, false, true, starter.principal().namedByEffect());
+    if (starter != null) {
+      work.holdings.copyKnownTo(starter.holdings, Integration.firmTickets(permit));
+    }
     work.role = Role.PART;
     if (work.principal().kind() == Kind.UNKNOWN_THREAD || isInEffect() || work.isJobOfThread()) {
       work.nameByEffect();
@@ -149,9 +160,11 @@ public final class Work {
       work.holdings.showOuterReads();
     }
     Permit.Scope entities = Libraries.HIBERNATE ? work.followEntities() : () -> {};
+    Permit.Scope apart = starter == null ? () -> {} : Permit.outside();
     Permit.Scope scope = work.enterUntilEnd();
     return () -> {
-      try (scope;
+      try (apart;
+          scope;
           entities) {
         work.endPart();
       }
@@ -631,6 +644,7 @@ public final class Work {
 
   void becomePlainTask() {
     role = Role.PLAIN_TASK;
+    holdings.noteStart();
   }
 
   /** The refusal that caused a failure of this work, or null. */

@@ -119,6 +119,14 @@ public final class ResultHooks {
     return null;
   }
 
+  /** A task that returns a future has the JDK or Spring take that one's result for it. */
+  public static @Nullable Object passedOn(@Nullable Object value) {
+    if (followers != null && value instanceof CompletableFuture && mayHaveGiver(value)) {
+      tell(value, ResultHolder::taking);
+    }
+    return value;
+  }
+
   private static boolean mayHaveGiver(@Nullable Object future) {
     return future == null || !isDone(future) || HOLDERS.get(future) != null;
   }

@@ -70,7 +70,9 @@ final class Stage {
         "uniComposeStage",
         "uniHandleStage",
         "biApplyStage",
-        "biAcceptStage");
+        "biAcceptStage",
+        "orApplyStage",
+        "orAcceptStage");
   }
 
   /** Their future has the same value as the one before. */

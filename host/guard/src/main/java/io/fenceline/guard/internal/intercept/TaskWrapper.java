@@ -129,7 +129,7 @@ final class TaskWrapper {
   private @Nullable Object get(
       @Nullable Object a, @Nullable Object b, Supplier<@Nullable Object> task) {
     try {
-      return stage.run(link, a, b, () -> handOff.apply(task));
+      return stage.run(link, a, b, () -> handOff.apply(() -> ResultHooks.passedOn(task.get())));
     } finally {
       atEnd.run();
     }

@@ -332,6 +332,7 @@ class WardIT {
             "awaited",
             "combined",
             "any",
+            "relayed",
             "composed")) {
       Patient ann = person();
       Ticket viewer = site.reader(ann, "viewer");
@@ -562,6 +563,14 @@ class WardIT {
     site.open(ann.id());
     app.child.awaitOutput("its maker's ticket " + ann.id());
     assertThat(app.said("taken under its maker's ticket " + ann.id())).isOne();
+  }
+
+  @Test
+  void aWorkersJobDoesNotDependOnWhatItsStarterReadsLater() throws Exception {
+    Patient ann = person();
+    Ticket viewer = site.reader(ann, "viewer");
+    assertThat(site.app(Boot.BOOT4).get("/start-worker?id=" + ann.id(), viewer).body())
+        .isEqualTo(List.of(viewer).toString());
   }
 
   @Test

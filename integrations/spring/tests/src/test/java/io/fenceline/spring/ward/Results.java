@@ -1,10 +1,13 @@
 package io.fenceline.spring.ward;
 
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.spring.Work;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -79,6 +82,32 @@ class Results {
   CompletableFuture<String> composed(String id, String gate) throws InterruptedException {
     CompletableFuture<String> inner = future(id, gate);
     return CompletableFuture.completedFuture("").thenCompose(first -> inner);
+  }
+
+  @GetMapping("/early/relayed")
+  String relayed(String id, String gate) throws InterruptedException {
+    CompletableFuture<String> inner = future(id, gate);
+    return CompletableFuture.completedFuture("").thenComposeAsync(first -> inner).join();
+  }
+
+  /** Gives the tickets of a job of a thread that it had started before its read. */
+  @GetMapping("/start-worker")
+  String startWorker(String id) throws Exception {
+    var begun = new CountDownLatch(1);
+    var hasRead = new CountDownLatch(1);
+    var job =
+        new FutureTask<>(() -> {
+          begun.countDown();
+          hasRead.await();
+          try (var work = Work.begin(guard)) {
+            return Tickets.withCurrent(Work.current().tickets()).toString();
+          }
+        });
+    new Thread(job).start();
+    begun.await();
+    var unused = nameOf(id);
+    hasRead.countDown();
+    return job.get();
   }
 
   @PostMapping("/store-joined")

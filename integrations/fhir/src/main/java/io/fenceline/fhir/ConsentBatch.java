@@ -123,7 +123,8 @@ public final class ConsentBatch {
     Reconciler reconciler = new Reconciler(client, mode, facts, outcome);
     refusedDenials.forEach(reconciler::doubt);
     if (facts.source() == SourceFacts.Source.WHOLE
-        && began() != null
+        && options.contains(Option.WHOLE)
+        && exported != null
         && !pages.areForSomePatients()) {
       reconciler.settleEveryHold();
     }

@@ -44,6 +44,10 @@ final class ConsentReader {
     this.clock = clock;
   }
 
+  Instant now() {
+    return clock.instant();
+  }
+
   /**
    * Reads one resource.
    *

@@ -115,7 +115,7 @@ final class ExportAge {
     if (facts.source() == SourceFacts.Source.WHOLE) {
       plan.inEffect.stream()
           .map(Consent::id)
-          .filter(id -> plan.change.after().isFromAPart(id) && !overlaps(id))
+          .filter(id -> plan.change.after().isFromAPart(id) && !provesNothingOf(id))
           .filter(id ->
               (beganAfterWritingOf(id) && !plan.change.hasReadAny(id, version -> true))
                   || entries(id).allMatch(one -> hasNewest(one, one.withdrawn())))
@@ -130,7 +130,7 @@ final class ExportAge {
   }
 
   private boolean isNoOlderThan(String id, Target grant) {
-    if (overlaps(id)) {
+    if (provesNothingOf(id)) {
       return false;
     }
     if (entries(id).allMatch(one -> hasNewest(one, grant))) {
@@ -155,8 +155,19 @@ final class ExportAge {
     return written != null && facts.export().beganAfterStamp(written);
   }
 
-  private boolean overlaps(String id) {
-    return entries(id).map(Consent::version).anyMatch(facts.export()::mayOverlap);
+  /**
+   * An export that has nothing of the patient may be another tenant's, unless her Consent is known
+   * to be deleted.
+   */
+  private boolean provesNothingOf(String id) {
+    return entries(id).map(Consent::version).anyMatch(facts.export()::mayOverlap)
+        || (plan.change.given().isEmpty() && !entries(id).allMatch(this::isDeleted));
+  }
+
+  private boolean isDeleted(Consent consent) {
+    return consent.version().dated().equals(Span.ALWAYS)
+        && !consent.provisional()
+        && consent.denials().isEmpty();
   }
 
   /**

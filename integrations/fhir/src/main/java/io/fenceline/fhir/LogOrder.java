@@ -21,9 +21,19 @@ record LogOrder(FencelineClient client) {
         : given.writtenNoEarlierThan(nextStamp(given.consent().id()));
   }
 
-  /** Has a denial win over the permits on record that were decided by that time. */
+  /**
+   * Has a denial win over the permits on record that were decided by that time. One that is dated
+   * now also wins over those that are ahead of this clock.
+   */
   Given denying(Given given, Instant latest) {
     Consent denial = given.consent();
+    Instant now = denial.version().written();
+    boolean isOfNow =
+        denial
+            .version()
+            .dated()
+            .last()
+            .isAfter(now.minusSeconds(ConsentReader.CLOCK_SLACK_SECONDS));
     Instant time =
         PatientRecord.store(client)
             .read(List.of(denial.patient()))
@@ -32,7 +42,9 @@ record LogOrder(FencelineClient client) {
             .versions()
             .filter(one -> !one.permits().isEmpty() && !one.id().equals(denial.id()))
             .map(one -> one.decided().first())
-            .filter(decided -> decided.isAfter(denial.decided().last()) && !decided.isAfter(latest))
+            .filter(decided ->
+                decided.isAfter(denial.decided().last())
+                    && (!decided.isAfter(latest) || (isOfNow && decided.isAfter(now))))
             .max(Instant::compareTo)
             .orElse(denial.decided().last());
     return given.as(denial.denyingAsOf(time));

@@ -140,7 +140,10 @@ final class Pauses {
         });
   }
 
-  private void ofMissedPermits(Target grant, List<Wanted> givers) {
+  /** A permit that ends sooner is not enough, since the grant would outlast it. */
+  private void ofMissedPermits(Target grant, List<Wanted> any) {
+    Instant ends = Objects.requireNonNull(plan.wanted.get(grant)).permit().ends();
+    List<Wanted> givers = any.stream().filter(one -> !one.permit().endsBefore(ends)).toList();
     if (givers.stream().allMatch(one -> plan.absences.isMissed(one.consent(), grant))) {
       for (Wanted giver : givers) {
         Pause pause =

@@ -604,6 +604,18 @@ final class Plan {
     }
     // An open dispute is not settled by some older version that happens to be at hand.
     boolean older = !isNew && consent.version().follows(by);
+    // A server's write is weighed before it commits, so its clock may be slow but the write is not
+    // old.
+    boolean isOfNow =
+        !isOfFiles()
+            && isNew
+            && (overrules(consent)
+                || (by.dated().first().isAfter(by.written())
+                    && held.isOlderThan(live, by.dated().first())));
+    if (isOfNow) {
+      held.hold(live, Hold.OWN);
+      return;
+    }
     if (held.isMadeAgainSince(live, (older ? consent.version() : by).updated())) {
       return;
     }

@@ -81,7 +81,7 @@ final class WriteSet {
     this.reader = reader;
     this.client = client;
     this.numbered = numbered;
-    Instant now = Instant.now();
+    Instant now = reader.now();
     Map<Write, String> refused = new LinkedHashMap<>();
     for (Write write : writes) {
       if (numbered && write.onlyChangesTags()) {

@@ -119,6 +119,35 @@ class ExportProofIT extends OnePatient {
   }
 
   @Test
+  void aVanishedConsentLetsNoGrantOutlastItsShorterSuccessor() {
+    Instant end = Instant.parse("2035-01-01T00:00:00Z");
+    JsonNode shorter = consent("c2", dated(2), meta(1, 2), "/provision/period/end='" + end + "'");
+    export(true, 1, permit(1));
+    export(true, 2, shorter);
+    assertThat(usable()).isEmpty();
+    Load.overruling(client, shorter);
+    assertThat(usable()).containsExactly(diary);
+    assertThat(state().ends()).isEqualTo(end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherTenantsExportSettlesNoHold(boolean sworn) {
+    load(permit(1));
+    GrantState before = state();
+    loadPart(withdrawal(1));
+    ObjectNode others = consent("north", dated(4), meta(1, 4));
+    others.putObject("patient").put("reference", "Patient/not-" + patient);
+    if (sworn) {
+      Load.exportedAt(client, day(5), others);
+    } else {
+      loadPart(Samples.page("north/Consent", 1, others).put("timestamp", day(5).toString()));
+    }
+    load(withdrawal(1), permit(2));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
   void aPatientCanConsentAnewWhileHerConsentIsMissed() {
     export(true, 1, permit(1));
     export(true, 3, withdrawal(2));

@@ -46,6 +46,7 @@ import org.apache.catalina.startup.Tomcat;
 import org.awaitility.Awaitility;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.hl7.fhir.r4.model.IdType;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -456,6 +457,35 @@ class HapiServerIT {
     assertThat(state(observations).ticket()).isNotNull();
     put(isUpdate ? 200 : 201, DENIAL, "/dateTime='" + elsewhere.plusSeconds(2) + "'");
     assertThat(state(observations).ticket()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"withdrawal", "denial", "denial by the slow clock"})
+  void aNoOnASlowServerEndsWhatWasGivenJustBeforeIt(String how) throws Exception {
+    Clock slow = Clock.offset(Clock.systemUTC(), Duration.ofSeconds(-30));
+    boolean byItsClock = how.endsWith("clock");
+    storeFrom(slow, null, consent());
+    if (byItsClock) {
+      storeFromADayAhead(consent("/dateTime='" + Instant.now() + "'").put("id", "yes" + patient));
+    } else {
+      client.revoke(observations).await();
+      await(client.grant(new Grant(observations, 1)));
+    }
+    String dated =
+        "/dateTime='" + (byItsClock ? slow.instant() : Instant.now().plusSeconds(2)) + "'";
+    if (how.equals("withdrawal")) {
+      storeFrom(slow, consent(), consent("/status='inactive'"));
+    } else {
+      storeFrom(slow, null, consent(DENIAL, dated).put("id", "no" + patient));
+    }
+    assertThat(state(observations).ticket()).isNull();
+  }
+
+  private static void storeFrom(Clock clock, @Nullable ObjectNode stored, ObjectNode next) {
+    List<Write> write =
+        List.of(new Write(stored == null ? null : parse(stored), parse(next), ofThisServer()));
+    WriteSet read = new WriteSet(client, new ConsentReader(clock), write, false);
+    new PlainWrites(client).begin(write, read, true).stored(read);
   }
 
   /** Leaves the log as a plain server with such a clock does. */

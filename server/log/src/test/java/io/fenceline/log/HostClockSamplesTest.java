@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.HostsTime;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
@@ -146,6 +147,26 @@ class HostClockSamplesTest {
       time = forEndDates(node.hostClocks, error);
       assertThat(time.passedMicros()).isLessThanOrEqualTo(trueMicros());
     }
+  }
+
+  @Test
+  void clocksThatAreReadWithDelayWithholdNoLeaseForAnEndThatCannotBeRevokedYet() {
+    Stamp nodes = stamp(0);
+    long now = nodes.time().earliestMicros();
+    var lagging = new Interval(now - 700_000, now - 200_000);
+    var sample = ClockSample.newBuilder().setHost("far").setTime(lagging.toMoment());
+    node.hostClocks.add(List.of(sample.build()), node.bootNanos(), node.bootNanos());
+    EndTime byHost = forEndDates(node.hostClocks, 0);
+
+    var clocks = new WallClocks(node.bootNanos(), List.of(nodes.time(), lagging), 3);
+    long wall = lagging.earliestMicros();
+    var measured =
+        LogTime.newBuilder().setWallMicros(wall).setLeastMicros(wall).setMostMicros(wall);
+    EndTime byNode =
+        EndTime.of(clocks.majority(Interval.ANY), HostsTime.UNKNOWN, measured.build(), true);
+
+    assertThat(List.of(byHost, byNode))
+        .allMatch(time -> time.likelyMicros() - time.passedMicros() < 500_000);
   }
 
   /** For a log that takes no holds, and so can only revoke or withhold leases. */

@@ -23,6 +23,12 @@ public record EndTime(
   /** A hold is not lifted for an end that is about to come anyway. */
   private static final long SOON_MICROS = TimeUnit.SECONDS.toMicros(5);
 
+  /**
+   * How far leases may go by a later time than revokes, when clocks are read with delay. Half a
+   * second would let ends that keep coming withhold every lease.
+   */
+  private static final long LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(400);
+
   public EndTime(long passedMicros, long likelyMicros) {
     this(passedMicros, likelyMicros, false, passedMicros, passedMicros);
   }
@@ -42,10 +48,13 @@ public record EndTime(
       long possibly = Math.max(nodes.likelyMicros(), measured.getMostMicros());
       return new EndTime(takesHolds ? possibly : surely, possibly, true, surely, wall);
     }
+    // A host that returns may ask for a lease just before its clock is read.
+    long revocable =
+        hosts.areRecent() || hosts.areBehind() ? Math.min(wall, hosts.passedMicros()) : wall;
     long likely =
-        hosts.areBehind()
-            ? Math.min(nodes.likelyMicros(), surely + WallClocks.SAME_MICROS)
-            : nodes.likelyMicros();
+        Math.min(
+            nodes.likelyMicros(),
+            revocable + (hosts.areBehind() ? WallClocks.SAME_MICROS : LEAD_MICROS));
     return new EndTime(surely, likely, false, surely, wall);
   }
 

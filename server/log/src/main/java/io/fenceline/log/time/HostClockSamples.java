@@ -128,7 +128,10 @@ public final class HostClockSamples {
     int most = hosts.size() / 2;
     boolean behind = nodes.time().earliestMicros() - ends[most] > WallClocks.SAME_MICROS;
     return new HostsTime(
-        starts[most], starts[hosts.size() - 1 - most], behind && !isOutvoted(nodes, latest));
+        starts[most],
+        starts[hosts.size() - 1 - most],
+        behind && !isOutvoted(nodes, latest),
+        anyRecent);
   }
 
   /** A host that is between two agents is still read, and so still counts. */

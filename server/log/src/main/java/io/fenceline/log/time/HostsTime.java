@@ -6,9 +6,11 @@ package io.fenceline.log.time;
  * @param passedMicros this has passed if most of them are right
  * @param reachedMicros most of them have passed this
  * @param areBehind whether most of them tell an earlier time, and were not just read long ago
+ * @param areRecent whether any was read within the last second
  */
-public record HostsTime(long passedMicros, long reachedMicros, boolean areBehind) {
-  public static final HostsTime UNKNOWN = new HostsTime(Long.MAX_VALUE, 0, false);
+public record HostsTime(
+    long passedMicros, long reachedMicros, boolean areBehind, boolean areRecent) {
+  public static final HostsTime UNKNOWN = new HostsTime(Long.MAX_VALUE, 0, false, false);
 
   /** How far most of them are ahead of that time, or 0 if an ordinary correction would cover it. */
   public long aheadMicros(long wallMicros) {

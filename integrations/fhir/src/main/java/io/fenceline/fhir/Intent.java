@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import io.fenceline.client.FencelineClient;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,10 @@ record Intent(
    * Digests of what one Consent says before and after. One that does not exist has an empty one.
    */
   record Expected(String id, String before, String after) {}
+
+  static Notes<Intent> notes(FencelineClient client) {
+    return new Notes<>(client, "Writes/", Intent.class);
+  }
 
   Intent with(List<Expected> expected, List<Given> versions) {
     return new Intent(base, tenant, begun, expected, new LateWrites(versions, writes.extensions()));

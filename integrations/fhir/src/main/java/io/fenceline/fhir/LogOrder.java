@@ -9,9 +9,22 @@ import java.util.List;
  * back, and a patient's No must not lose to an earlier Yes for that.
  */
 record LogOrder(FencelineClient client) {
-  /** The earliest stamp that follows every known version of that Consent. */
+  /** The earliest stamp that follows every version of that Consent which is stored or under way. */
   Instant nextStamp(String id) {
-    return IdRecord.store(client).read(List.of(id)).get(0).value().lastWritten().plusMillis(1);
+    // In this order, since a write's note goes only once it is on record.
+    List<Instant> stamps =
+        Intent.notes(client).near(id).values().stream()
+            .flatMap(intent -> intent.writes().versions().stream())
+            .map(Given::consent)
+            .filter(one -> one.id().equals(id))
+            .map(one -> one.version().written())
+            .toList();
+    Instant recorded = IdRecord.store(client).read(List.of(id)).get(0).value().lastWritten();
+    return stamps.stream()
+        .filter(recorded::isBefore)
+        .max(Instant::compareTo)
+        .orElse(recorded)
+        .plusMillis(1);
   }
 
   /** For a server that does not number its versions. */

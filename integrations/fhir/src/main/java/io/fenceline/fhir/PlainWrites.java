@@ -121,7 +121,7 @@ final class PlainWrites {
 
   PlainWrites(FencelineClient client) {
     this.client = client;
-    intents = new Notes<>(client, "Writes/", Intent.class);
+    intents = Intent.notes(client);
     retractions = new Retractions(client);
   }
 

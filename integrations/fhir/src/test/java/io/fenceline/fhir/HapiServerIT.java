@@ -481,6 +481,22 @@ class HapiServerIT {
     assertThat(state(observations).ticket()).isNull();
   }
 
+  @Test
+  void aPermitThatASlowServerHasOverwrittenDoesNotWin() throws Exception {
+    Clock slow = Clock.offset(Clock.systemUTC(), Duration.ofSeconds(-30));
+    storeFrom(slow, null, consent());
+    ObjectNode renewed = consent("/dateTime='" + Instant.now() + "'");
+    var late = new HookedWrites(new PlainWrites(client), new WriteReader(client), true);
+    Write renewal = new Write(parse(consent()), parse(renewed), ofThisServer());
+    late.storing(renewal);
+    late.committing(renewal);
+    ObjectNode withdrawal = renewed.deepCopy().put("status", "inactive");
+    provider.store(parse(withdrawal));
+    storeFrom(slow, consent(), withdrawal);
+    late.succeeded();
+    assertThat(state(observations).ticket()).isNull();
+  }
+
   private static void storeFrom(Clock clock, @Nullable ObjectNode stored, ObjectNode next) {
     List<Write> write =
         List.of(new Write(stored == null ? null : parse(stored), parse(next), ofThisServer()));

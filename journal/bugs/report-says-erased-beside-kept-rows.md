@@ -16,8 +16,9 @@ case.
 
 ## Fix
 
-A count does not say which revokes its copies are of, so the latest statement decides while it has exceptions. The
-earlier ones are kept, and date the erasure again once a clean one follows.
+A count does not say which revokes its copies are of, so the latest statement decides while it has exceptions. My first fix kept
+the earlier ones, so that they dated the erasure again once a clean one followed. A tester, a model, showed a signed report
+that then cited a time from before the admission (`overruled-statement-is-signed-again`). They are now dropped.
 
 An admission that names a lower position than the standing clean statement cannot be told from a delayed copy. Taking it
 would make later cases overdue until the next revoke, since a purger states nothing twice. Ignoring it would hide a true
@@ -27,8 +28,9 @@ part of the history.
 ## Test
 
 `ErasureIT.aLaterAdmissionOverrulesAnErasure`. `laterStatementsLeaveAnEarlyOneToDateTheErasure` asserted the old rule,
-and now checks the early date before the admission and after its end.
+and now checks the early date before the admission, and the new one after it.
 
 ## Cost
 
-One locked row shows every case as `exceptions` until the next sweep.
+One locked row shows every case as `exceptions` until the next sweep, which then dates them all. So save a proof
+soon.

@@ -126,7 +126,7 @@ class ErasureIT extends OnOwnNodes {
 
     assertThat(lake("later").state()).isEqualTo(State.EXCEPTIONS);
     await(owner.state("lake", 0, last, Leftovers.NONE));
-    assertThat(lake("B-1").statement().at()).isEqualTo(stated);
+    assertThat(lake("B-1").statement().through()).as("after an admission").isEqualTo(last);
   }
 
   @Test

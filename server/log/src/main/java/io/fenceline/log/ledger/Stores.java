@@ -261,6 +261,10 @@ public final class Stores {
     }
     String mark = request.getMark();
     if (statement.getThrough() >= reached) {
+      if (hearsAdmissions() && !isClean(row.getLatest())) {
+        // What an admission has overruled must not date the erasure again.
+        row.clearClean();
+      }
       row.setLatest(statement).setLatestMark(mark.isEmpty() ? row.getLatestMark() : mark);
     }
     int kept = row.getCleanCount();

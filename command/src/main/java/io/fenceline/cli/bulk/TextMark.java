@@ -23,7 +23,7 @@ public enum TextMark {
   /** The console's affected.js marks the same. */
   private static final Pattern NEEDED =
       Pattern.compile(
-          "[=+@'\\s\uff1d\uff0b\uff0d\uff20-].*|(?![1-9][0-9]{0,10}$)[0-9.($][0-9.,:/%() eE+-]*"
+          "Err:.*|[=+@#'\\s\uff1d\uff0b\uff0d\uff20-].*|(?![1-9][0-9]{0,10}$)[0-9.($][0-9.,:/%() eE+-]*"
               + "|(?i:true|false|[0-9:]{1,8} ?[ap]m?|(?=.*[0-9])(?:[0-9]{1,4}[ ./-]{0,2})?"
               + "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}"
               + "(?:[ ,./-]{0,2}[0-9]{1,4}){0,2}(?: [0-9:]{3,8}(?: ?[ap]m)?)?)",

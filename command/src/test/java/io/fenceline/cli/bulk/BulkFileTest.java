@@ -53,7 +53,8 @@ class BulkFileTest {
 
   @Test
   void aListOfTheAffectedGivesExactlyItsNames() throws IOException {
-    List<String> names = List.of("007", "197501011234", "=1+1", "'t Hart", "'007", "3 May", "zoë");
+    List<String> names =
+        List.of("007", "197501011234", "=1+1", "'t Hart", "'007", "3 May", "#N/A", "zoë");
     StringBuilder list = new StringBuilder("\ufeffreceipt,patient,app,scope,status\r\n");
     names.forEach(name -> list.append("5,\"%s\",'1.0,labs,ended\r\n".formatted(TextMark.on(name))));
 

@@ -15,7 +15,7 @@ const HEADER = "\ufeffreceipt,patient,app,scope,status\r\n";
 /** What a spreadsheet would run as a formula, or change as a number or a date. "fenceline affected" marks the same. */
 const WORD =
   /^(?:true|false|[\d:]{1,8} ?[ap]m?|(?=.*\d)(?:\d{1,4}[ ./-]{0,2})?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}(?:[ ,./-]{0,2}\d{1,4}){0,2}(?: [\d:]{3,8}(?: ?[ap]m)?)?)$/i;
-const GUARDED = /^(?:[=+@' \t-\r\uff1d\uff0b\uff0d\uff20-].*|(?![1-9]\d{0,10}$)[\d.($][\d.,:/%() eE+-]*)$/su;
+const GUARDED = /^(?:Err:.*|[=+@#' \t-\r\uff1d\uff0b\uff0d\uff20-].*|(?![1-9]\d{0,10}$)[\d.($][\d.,:/%() eE+-]*)$/su;
 
 /** Counts starts and stops, so that a list that was given up says and saves nothing. */
 let run = 0;

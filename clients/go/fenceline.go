@@ -30,14 +30,20 @@ const (
 	// A sidecar has 1,024 sessions for all its workers.
 	maxSessions = 16
 	idleTime    = 5 * time.Second
+	// A write takes one turn for each so many bytes. Writes wait for each other in the kernel and at the
+	// disk, and must not wait long there, where they hold their permits.
+	bytesPerTurn = 256 << 10
 )
 
-// Sidecar is a sidecar's local API. Goroutines may share one, and 16 of them write at a time.
+// Sidecar is a sidecar's local API. Goroutines may share one, and up to 16 of them write at a
+// time, with 4 MiB between them. A larger piece is written alone.
 type Sidecar struct {
 	port  int
 	turns chan struct{}
-	mutex sync.Mutex
-	idle  []*session
+	// Held while a write gathers its turns, so that no two each wait with a part of theirs.
+	gathering chan struct{}
+	mutex     sync.Mutex
+	idle      []*session
 	// It is set while a timer is to close the idle sessions.
 	isTidying bool
 	// How many calls have found the sidecar silent.
@@ -48,7 +54,7 @@ type Sidecar struct {
 
 // New returns the sidecar with that --api-port. It connects when it is first used.
 func New(port int) *Sidecar {
-	return &Sidecar{port: port, turns: make(chan struct{}, maxSessions)}
+	return &Sidecar{port: port, turns: make(chan struct{}, maxSessions), gathering: make(chan struct{}, 1)}
 }
 
 // Write writes data to a regular file while all of the tickets are current. A call that is refused
@@ -59,11 +65,10 @@ func (s *Sidecar) Write(ctx context.Context, file *os.File, data []byte, tickets
 		return 0, err
 	}
 	silences := s.silences.Load()
-	select {
-	case s.turns <- struct{}{}:
-		defer func() { <-s.turns }()
-	case <-ctx.Done():
-		return 0, ctx.Err()
+	turns, err := s.takeTurns(ctx, len(data))
+	defer s.endTurns(turns)
+	if err != nil {
+		return 0, err
 	}
 	if s.silences.Load() != silences {
 		return 0, errSilent
@@ -84,6 +89,31 @@ func (s *Sidecar) Write(ctx context.Context, file *os.File, data []byte, tickets
 func (s *Sidecar) Close() {
 	for own := s.take(); own != nil; own = s.take() {
 		s.drop(own)
+	}
+}
+
+// takeTurns returns how many it has taken, even if it fails.
+func (s *Sidecar) takeTurns(ctx context.Context, bytes int) (taken int, err error) {
+	select {
+	case s.gathering <- struct{}{}:
+		defer func() { <-s.gathering }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	for taken == 0 || (taken < maxSessions && taken*bytesPerTurn < bytes) {
+		select {
+		case s.turns <- struct{}{}:
+			taken++
+		case <-ctx.Done():
+			return taken, ctx.Err()
+		}
+	}
+	return taken, nil
+}
+
+func (s *Sidecar) endTurns(count int) {
+	for ; count > 0; count-- {
+		<-s.turns
 	}
 }
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import io.fenceline.receipt.Target;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
@@ -148,10 +150,26 @@ class EdgesTest extends OnThreeNodes {
   }
 
   @Test
+  void revokesThatEndedNothingOfAPatientsHideNoEnding() {
+    List<Target> idle = List.of(Targets.patient("nightly"), Targets.grant("nightly", "a", "s"));
+    List<Long> endings = new ArrayList<>();
+    for (int life = 0; life < 2; life++) {
+      client.grant(Grant.of("nightly", "a", "s")).join();
+      endings.add(client.revoke(Targets.patient("nightly")).await().id());
+      client.revokeBatch(IntStream.range(0, 10_000).mapToObj(i -> idle.get(i % 2)).toList()).await();
+    }
+
+    GrantHistory history = client.grantHistory(Targets.patient("nightly")).join();
+
+    assertThat(history.grants().getFirst().endedBy()).isEqualTo(endings);
+    assertThat(history.omittedThrough()).isNull();
+  }
+
+  @Test
   void aHistoryThatStopsShortOfAnEndingSaysSo() {
-    client.grant(Grant.of("often", "a", "s")).join();
+    client.grant(Grant.of("often", "a-often", "s")).join();
     long ending = client.revoke(Targets.patient("often")).await().id();
-    client.revokeBatch(Collections.nCopies(10_000, Targets.patient("often"))).await();
+    client.revokeBatch(Collections.nCopies(10_000, Targets.app("a-often"))).await();
 
     GrantHistory history = client.grantHistory(Targets.patient("often")).join();
 

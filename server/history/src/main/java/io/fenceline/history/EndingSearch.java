@@ -8,7 +8,10 @@ import io.fenceline.receipt.Revoke;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,16 @@ final class EndingSearch {
 
     boolean isUnrecorded() {
       return known.getUnrecordedFrom() <= epoch && epoch < known.getUnrecordedUntil();
+    }
+  }
+
+  /** A revoke, or the last of several that cover the same grants with no ending between them. */
+  private static final class Step {
+    Revoke revoke;
+    int times = 1;
+
+    Step(Revoke revoke) {
+      this.revoke = revoke;
     }
   }
 
@@ -122,20 +135,22 @@ final class EndingSearch {
 
   private void walkBack(HistoryView view, Era era) {
     ReceiptBuilder builder = new ReceiptBuilder(view);
-    for (Revoke revoke : newestIn(view, era).reversed()) {
+    for (Step step : newestIn(view, era).reversed()) {
+      Revoke revoke = step.revoke;
       if (revokesLeft-- == 0 || coveredLeft <= 0) {
         omittedThrough = isDone() ? null : Long.valueOf(revoke.id());
         return;
       }
-      if (undo(revoke)) {
+      if (undo(revoke, step.times)) {
         receipts.add(builder.compact(revoke));
       }
     }
   }
 
   /** The era's revokes that cover a grant: at most one more than can still be examined. */
-  private Deque<Revoke> newestIn(HistoryView view, Era era) {
-    Deque<Revoke> found = new ArrayDeque<>();
+  private Deque<Step> newestIn(HistoryView view, Era era) {
+    Deque<Step> found = new ArrayDeque<>();
+    Map<List<Walk>, Step> idle = new IdentityHashMap<>();
     long end = Math.min(listing.getPosition(), era.revokes().last());
     Query query =
         new Query(coverage.wholePatient(), null, null, era.revokes().first() - 1, Query.MAX_LIMIT);
@@ -144,7 +159,7 @@ final class EndingSearch {
             query.withAppsOf(listing.getListedList()),
             (_, revoke) -> {
               if (!coverage.of(revoke.target()).isEmpty()) {
-                found.add(revoke);
+                add(revoke, found, idle);
               }
               if (found.size() > revokesLeft + 1) {
                 found.remove();
@@ -154,8 +169,31 @@ final class EndingSearch {
     return found;
   }
 
-  /** Takes the grants back to before a revoke, and tells whether it may have ended any. */
-  private boolean undo(Revoke revoke) {
+  /**
+   * A revoke that ended nothing only raises epochs, so it is counted and not kept.
+   *
+   * @param idle those since the last other revoke, by the grants that they cover
+   */
+  private void add(Revoke revoke, Deque<Step> found, Map<List<Walk>, Step> idle) {
+    if (!Objects.equals(revoke.ended(), 0) || revoke.target().patient().isEmpty()) {
+      if (!idle.isEmpty()) {
+        idle.clear();
+      }
+      found.add(new Step(revoke));
+      return;
+    }
+    Step same = idle.get(coverage.of(revoke.target()));
+    if (same == null) {
+      found.add(new Step(revoke));
+      idle.put(coverage.of(revoke.target()), found.getLast());
+    } else {
+      same.revoke = revoke;
+      same.times++;
+    }
+  }
+
+  /** Takes the grants back to before a step, and tells whether it may have ended any. */
+  private boolean undo(Revoke revoke, int times) {
     Integer ended = revoke.ended();
     List<Walk> certain = new ArrayList<>();
     List<Walk> open = new ArrayList<>();
@@ -166,7 +204,7 @@ final class EndingSearch {
       }
       // A revoke of format 1 covered only its own spelling.
       boolean counts = ended != null || !walk.known.getRespelled();
-      walk.epoch -= counts ? 1 : 0;
+      walk.epoch -= counts ? times : 0;
       if (counts && walk.wasGranted()) {
         certain.add(walk);
       } else if (!counts || walk.isUnrecorded()) {

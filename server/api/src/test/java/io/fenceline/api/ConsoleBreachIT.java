@@ -83,10 +83,11 @@ class ConsoleBreachIT {
     browser.shows("#affected-state", "It ended 4 grants of 3 patients", "is exact", "Saved");
     browser.screenshot("console-breach");
 
-    Path proof = downloads.resolve("affected-case-B-1.csv.proof");
+    String saved = savedName();
+    Path proof = downloads.resolve(saved + ".proof");
     soon(() -> assertThat(proof).isNotEmptyFile());
     soon(() ->
-        assertThat(Files.readString(downloads.resolve("affected-case-B-1.csv")))
+        assertThat(Files.readString(downloads.resolve(saved)))
             .isEqualTo(
                 """
                 \ufeffreceipt,patient,app,scope,status\r
@@ -102,6 +103,17 @@ class ConsoleBreachIT {
     Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
     ListStatement.Signed signed = ListStatement.Signed.read(Files.readAllBytes(proof));
     assertThat(verifier.verify(signed, digest.rows()).isExact()).isTrue();
+
+    list("case", "B/1", "#save-list");
+    soon(() -> assertThat(savedName()).isNotEqualTo(saved));
+    soon(() -> assertThat(downloads.resolve(savedName())).hasSameBinaryContentAs(downloads.resolve(saved)));
+    soon(() -> assertThat(downloads.resolve(savedName() + ".proof")).isNotEmptyFile());
+  }
+
+  private String savedName() {
+    String state = browser.find("#affected-state").getText();
+    assertThat(state).containsPattern("Saved affected-case-B-1-\\d+\\.csv and");
+    return state.replaceAll("(?s).* Saved (\\S+) and .*", "$1");
   }
 
   @ParameterizedTest

@@ -127,7 +127,8 @@ function verdict(status, { grants, perhaps, patients, severalReceipts }, { exact
 /** @param {ListOf} of @param {Blob[]} file @param {AffectedPage} last @returns {string} */
 function save(of, file, { proof }) {
   const [[kind, which]] = Object.entries(of);
-  const name = `affected-${kind}-${stem(which)}.csv`;
+  // A browser would rename a second save of one name, and its proof differently.
+  const name = `affected-${kind}-${stem(which)}-${new Date().toISOString().replace(/\D/g, "")}.csv`;
   keep(new Blob(file, { type: "text/csv" }), name);
   if (!proof) return ` Saved ${name}.`;
   keep(new Blob([JSON.stringify(proof)], { type: "application/octet-stream" }), `${name}.proof`);

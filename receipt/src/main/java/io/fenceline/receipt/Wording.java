@@ -103,18 +103,30 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         Stream.concat(
                 Stream.of(
                     isOfRecovery(r.target())
-                        ? "The consent system confirmed "
-                            + liveGrants(covered(r))
-                            + ", which the recovery holds no longer. It holds the others as before."
+                        ? confirmed(covered(r))
                         : subject(r.target())
                             + " was freed of one hold, which covered "
                             + liveGrants(covered(r))
-                            + ".",
+                            + "." + mayBeBar(r),
                     "A grant that another hold covers stays held, and one that was revoked stays revoked. This does not say that any work stopped."),
                 Stream.ofNullable(r.recovery()).map(Recovery::describe))
             .toList(),
         List.of(facts(r)),
         List.of(FOR_READING));
+  }
+
+  /** A lift does not say whether it closed a bar, under which no grant is live. */
+  private static String mayBeBar(Receipt r) {
+    return r.target().patient().isEmpty() && covered(r) == 0
+        ? " The app can be granted again, unless it has another hold or bar."
+        : "";
+  }
+
+  private static String confirmed(int grants) {
+    return grants == 0
+        ? "The recovery holds no grant any more, since each has ended or was confirmed before. This freed none."
+        : "The consent system confirmed %s, which the recovery holds no longer. It holds the others as before."
+            .formatted(liveGrants(grants));
   }
 
   private static String held(Receipt r) {

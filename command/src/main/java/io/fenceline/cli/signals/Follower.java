@@ -57,8 +57,8 @@ final class Follower {
     }
     String cluster = page.cursor().substring(0, page.cursor().indexOf('-'));
     List<Outbox.Placed> events = new ArrayList<>();
-    for (Change change : page.events()) {
-      Signal signal = Signal.of(change, outbox.receiver.app(), cluster);
+    for (Change change : page.events().stream().flatMap(one -> one.forParty().stream()).toList()) {
+      Signal signal = Signal.of(change, outbox.receiver.app(), page.cursor());
       String after = change.receipt() == null ? page.cursor() : cluster + "-" + change.receipt();
       events.add(new Outbox.Placed(signal, after));
       if (change.app() != null && !Objects.equals(change.grants(), 0)) {

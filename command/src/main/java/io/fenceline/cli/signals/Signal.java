@@ -37,8 +37,9 @@ record Signal(
             REVOKED, OURS + "hold", OURS + "lift", GAP, OURS + "confirm", OURS + "unattributed");
   }
 
-  /** The signal for an event of that app's stream, on a page whose cursor names that cluster. */
-  static Signal of(Change change, String app, String cluster) {
+  /** The signal for an event of that app's stream, on a page with that cursor. */
+  static Signal of(Change change, String app, String cursor) {
+    String cluster = cursor.substring(0, cursor.indexOf('-'));
     if (change.app() != null ? !change.app().equals(app) : change.patient() != null) {
       throw new IllegalStateException("the log sent an event that is not this app's alone");
     }
@@ -47,17 +48,19 @@ record Signal(
     if (change.at() != null) {
       details.put("event_timestamp", change.at().getEpochSecond());
     }
+    if (change.closes() != null) {
+      details.put("closes", change.closes());
+    }
     if (change.kind() == Change.Kind.GAP) {
       details.put("cause", change.recovery() == null ? "restore" : "recovery");
+      // A gap has a page of its own, whose cursor is at the last position that was kept.
+      details.put("closes_after", Long.valueOf(cursor.substring(cluster.length() + 1)));
       return new Signal(cluster + "-gap", GAP, subject(app, null, null), details, null);
     }
     details.put("kind", kind);
     details.put("receipt", requireNonNull(change.receipt()));
     if (change.epoch() != null) {
       details.put("epoch", change.epoch());
-    }
-    if (change.closes() != null) {
-      details.put("closes", change.closes());
     }
     if (change.bar()) {
       details.put("bar", true);

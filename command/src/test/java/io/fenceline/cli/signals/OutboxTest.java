@@ -3,12 +3,14 @@ package io.fenceline.cli.signals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.nimbusds.jose.JWSObject;
 import io.fenceline.client.Change;
 import io.fenceline.client.Change.Kind;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.client.Problem;
 import io.fenceline.harness.Wait;
+import io.fenceline.receipt.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +71,20 @@ class OutboxTest {
   void onlyEventsWhoseOrderDoesNotMatterAreOfferedTogether() throws Exception {
     Change bar =
         new Change(
-            Kind.REVOKE, 6L, null, "ward", null, null, 1, false, null, true, null, null, null);
+            Kind.REVOKE,
+            6L,
+            null,
+            "ward",
+            null,
+            null,
+            1,
+            false,
+            null,
+            true,
+            null,
+            null,
+            null,
+            false);
     read(
         7,
         change(Kind.HOLD, 1),
@@ -90,12 +105,44 @@ class OutboxTest {
   @Test
   void onlyRevokesAndEndsLookLikeRevokes() {
     assertThat(Kind.values())
-        .filteredOn(
-            kind -> Signal.of(change(kind, 1), "ward", CLUSTER).type().equals(Signal.REVOKED))
+        .filteredOn(kind ->
+            Signal.of(change(kind, 1), "ward", CLUSTER + "-1").type().equals(Signal.REVOKED))
         .containsExactly(Kind.REVOKE, Kind.END);
     assertThat(Kind.values())
-        .extracting(kind -> Signal.of(change(kind, 1), "ward", CLUSTER).type())
+        .extracting(kind -> Signal.of(change(kind, 1), "ward", CLUSTER + "-1").type())
         .hasSameElementsAs(Signal.typesFor(WARD));
+  }
+
+  @Test
+  void aPatientWhoGrantedTheAppNothingIsNeverNamed() throws Exception {
+    long afterGap = Receipt.IDS_SKIPPED_BY_RESTORE + 2;
+    read(
+        afterGap,
+        ofStranger(Kind.REVOKE, 1),
+        ofStranger(Kind.HOLD, 2),
+        ofStranger(Kind.REVOKE, afterGap));
+
+    assertThat(offered()).containsExactly(id(afterGap));
+    assertThat(onlyPayload())
+        .contains("urn:fenceline:event:unattributed")
+        .doesNotContain("stranger");
+  }
+
+  @Test
+  void aGapClosesTheLostHoldsAndThatOfTheRecoveryBefore() throws Exception {
+    read(7, Change.gap(3L, null, null));
+
+    assertThat(onlyPayload()).contains("\"closes\":3", "\"closes_after\":7");
+  }
+
+  private String onlyPayload() throws Exception {
+    String token = Iterables.getOnlyElement(outbox.next(10, Duration.ZERO).tokens().values());
+    return JWSObject.parse(token).getPayload().toString();
+  }
+
+  private static Change ofStranger(Kind kind, long id) {
+    return new Change(
+        kind, id, "stranger", "ward", null, null, 0, false, null, false, null, null, null, true);
   }
 
   @Test
@@ -121,7 +168,20 @@ class OutboxTest {
     outbox = outboxOf(new Receiver("w", "ward", "w", "", true, null));
     Change ofApp =
         new Change(
-            Kind.REVOKE, 3L, null, "ward", null, null, 9, false, null, false, null, null, null);
+            Kind.REVOKE,
+            3L,
+            null,
+            "ward",
+            null,
+            null,
+            9,
+            false,
+            null,
+            false,
+            null,
+            null,
+            null,
+            false);
     Change old = Change.nameless(Kind.UNATTRIBUTED, 1L, null, null);
     Path untold = Files.createDirectory(directory.resolve("w.untold"));
     read(4, old, change(Kind.HOLD, 2), ofApp, change(Kind.REVOKE, 4));
@@ -242,7 +302,8 @@ class OutboxTest {
   }
 
   private static Change change(Kind kind, long id) {
-    return new Change(kind, id, "p", "ward", null, null, 1, false, null, false, null, null, null);
+    return new Change(
+        kind, id, "p", "ward", null, null, 1, false, null, false, null, null, null, false);
   }
 
   private static String id(long receipt) {

@@ -1838,6 +1838,7 @@ components:
         epoch: { description: The new epoch of the one grant that it revoked., type: integer }
         grants: { description: How many live grants it ended or else covered., type: integer }
         whole_patient: { description: The request named only the patient and touched this app., type: boolean }
+        never_granted: { description: The log knows of no grant of this patient that it covers., type: boolean }
         closes: { $ref: "#/components/schemas/Id" }
         bar: { type: boolean }
         case: { type: string }

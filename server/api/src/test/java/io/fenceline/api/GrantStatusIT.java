@@ -124,6 +124,19 @@ class GrantStatusIT extends OnOwnNodes {
     assertThat("" + status("dated").endings()).contains("its end date", "moved that end later");
   }
 
+  @Test
+  void andIsOnNoneOnceItHoldsNothingHoweverTheOthersEnded() throws Exception {
+    List.of("confirmed", "withdrawn", "lost").forEach(name -> grant(of(name)));
+    recoverNow();
+    confirm(of("confirmed"));
+    revoke(of("withdrawn"), null);
+    revoke(of("lost"), Recovered.caseOfUnconfirmed(recovery));
+
+    revoke(of("confirmed"), null);
+
+    assertThat(words("confirmed")).doesNotContain("recovery", "gap");
+  }
+
   private static Target of(String patient) {
     return Targets.grant(patient, "diary", "labs");
   }

@@ -132,6 +132,41 @@ class WatchFaultsIT extends OnOwnNodes {
             tuple(Kind.REVOKE, "kept"), tuple(Kind.GAP, null), tuple(Kind.REVOKE, "new"));
   }
 
+  @Test
+  void aRecoveryThatConfirmsNothingClosesItsHoldOnce() throws IOException {
+    Places places = loseSomeHistory();
+    recover(places.backup);
+    startAll();
+    long hold = client.openRecovery().join().orElseThrow().recovery().id();
+
+    client.revoke(grant("live")).await();
+    client.revoke(grant("lost")).await();
+
+    assertThat(WatchTest.all(partner(), null, places.kept))
+        .extracting(Change::kind, Change::patient, Change::closes)
+        .containsExactly(
+            tuple(Kind.GAP, null, null),
+            tuple(Kind.HOLD, null, null),
+            tuple(Kind.REVOKE, "live", null),
+            tuple(Kind.CONFIRM, null, hold),
+            tuple(Kind.UNATTRIBUTED, null, null));
+  }
+
+  @Test
+  void theNextGapClosesTheHoldOfARecoveryThatWasNeverFinished() throws IOException {
+    Places places = loseSomeHistory();
+    recover(places.backup);
+    startAll();
+    long hold = client.openRecovery().join().orElseThrow().recovery().id();
+
+    restore(backUp(leader()));
+    startAll();
+
+    assertThat(WatchTest.all(partner(), null, places.kept))
+        .extracting(Change::kind, Change::closes)
+        .containsExactly(tuple(Kind.GAP, null), tuple(Kind.HOLD, null), tuple(Kind.GAP, hold));
+  }
+
   private record Places(Path backup, String kept, String lost) {}
 
   private Places loseSomeHistory() throws IOException {

@@ -122,14 +122,33 @@ class WatchTest extends OnThreeNodes {
   }
 
   @Test
+  void anAppsOwnTokenIsNotSentAPatientWhoGrantedItNothing() throws IOException {
+    grant("ida", "clinic");
+    grant("stranger", "elsewhere");
+    client.revoke(Targets.grant("stranger", "clinic", "labs")).await();
+    client
+        .lift(client.hold(new Target("stranger", "clinic", ""), "B-4", "asked").join().id(), "")
+        .join();
+    client.revoke(Targets.grant("ida", "clinic", "labs")).await();
+
+    assertThat(all(confined("clinic"), null, start))
+        .extracting(Change::patient)
+        .containsExactly("ida");
+    assertThat(all(client, "clinic", start))
+        .extracting(Change::neverGranted)
+        .containsExactly(true, true, true, false);
+  }
+
+  @Test
   void severalTokensThatReadAtOnceEachGetEveryEventOnce() throws IOException {
     List<FencelineClient> readers = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
       readers.add(confined("crowd", "reader-" + i));
     }
+    List<String> patients = IntStream.range(0, 2_000).mapToObj(i -> "p" + i).toList();
+    client.grantBatch(Lists.transform(patients, p -> Grant.of(p, "crowd", "labs")), false).join();
     for (int round = 0; round < 10; round++) {
       String after = client.changes(null, Change.NOW, false).join().cursor();
-      List<String> patients = IntStream.range(0, 2_000).mapToObj(i -> "p" + i).toList();
       client.revokeBatch(Lists.transform(patients, p -> Targets.grant(p, "crowd", "labs"))).await();
 
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -10,6 +10,7 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.SettledEntries;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.HoldRequest;
@@ -20,6 +21,7 @@ import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.RecoveryState;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.Settling;
 import io.fenceline.protocol.pb.Target;
@@ -69,6 +71,7 @@ final class GapSimulation {
   private @Nullable TableWriter lateTable;
 
   private int knownToLateTable;
+  private boolean readerIsStopped;
   private long nowMicros = STEP_MICROS;
 
   GapSimulation(long seed, @Nullable Consumer<String> trace) {
@@ -76,8 +79,16 @@ final class GapSimulation {
     this.trace = trace;
   }
 
-  private static Ledger open(MemoryStore store) {
-    return new Ledger(store, _ -> {}, new Ledger.Retention(64, 4));
+  private Ledger open(MemoryStore store) {
+    return new Ledger(store, this::follow, new Ledger.Retention(64, 4));
+  }
+
+  /** As a reader of the stream, which stops everything from a recovery's hold until its close. */
+  private void follow(Event event) {
+    Revoked revoked = event.getRevoked();
+    if (revoked.getItemsCount() == 1 && !revoked.getItems(0).hasTarget()) {
+      readerIsStopped = revoked.getAction() == Revoked.Action.ACTION_HOLD;
+    }
   }
 
   void run() {
@@ -414,6 +425,10 @@ final class GapSimulation {
         counted == lineage.unconfirmed.size(),
         Kind.LOST_EPOCH,
         () -> counted + " are said to be unconfirmed, of " + lineage.unconfirmed);
+    Violation.unless(
+        !readerIsStopped || counted > 0,
+        Kind.WRONG_REFUSAL,
+        () -> "the recovery holds nothing, and no event has closed its hold");
   }
 
   private Verdict due(Life life) {

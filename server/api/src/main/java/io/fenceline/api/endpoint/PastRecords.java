@@ -103,7 +103,8 @@ final class PastRecords {
         .forEach(step -> steps.put(step.id(), step));
     for (Receipt step : steps.values()) {
       if (step.action() == Action.LIFT && requireNonNull(step.hold()).closes() == recovery.id()) {
-        left -= step.hold().covered();
+        // The one that frees no grant says that none is left.
+        left = step.hold().covered() == 0 ? 0 : left - step.hold().covered();
       } else if (step.id() < firstConfirmation || endsUnconfirmed(step)) {
         left -= requireNonNullElse(step.ended(), 0);
       }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * What one reader is told of a position.
  *
  * @param apps those that it follows
- * @param confined whether its token keeps it from the cases of receipts that cover all apps
+ * @param confined whether its token keeps it from the cases of receipts that cover all apps, and
+ *     from patients who granted its apps nothing
  */
 public record Audience(Apps apps, boolean confined) {
   /** Whether every reader gets it, whichever apps it follows. */
@@ -31,7 +32,8 @@ public record Audience(Apps apps, boolean confined) {
     Revoke revoke = entry.revoke();
     Target target = revoke.target();
     if (!apps.isConfined() || !target.app().isEmpty()) {
-      return List.of(change(revoke, target.app(), true));
+      Change change = change(revoke, target.app(), true);
+      return confined ? change.forParty().stream().toList() : List.of(change);
     }
     if (target.patient().isEmpty()) {
       return List.of(change(revoke, "", false));
@@ -63,7 +65,8 @@ public record Audience(Apps apps, boolean confined) {
         revoke.action() == HoldStep.Action.REVOKE_AND_BAR,
         whole || !confined ? revoke.caseReference() : null,
         revoke.accepted().latest(),
-        null);
+        null,
+        whole && !revoke.known() && !target.patient().isEmpty());
   }
 
   private static @Nullable Integer grantsOf(Revoke revoke) {

@@ -65,7 +65,8 @@ public final class Pager {
     // A gap has a page of its own, so that its cursor is never past an event that was not sent.
     if (from.position() == life.last() && index + 1 < reach.lives().size()) {
       Life next = reach.lives().get(index + 1);
-      page.events.add(Change.nameless(Change.Kind.GAP, null, life.lastAccepted(), next.recovery()));
+      Long closes = life.recovery() == null ? null : Long.valueOf(life.recovery().id());
+      page.events.add(Change.gap(closes, life.lastAccepted(), next.recovery()));
       cluster = next.cluster();
     }
     boolean more =

@@ -93,6 +93,7 @@ export const stoppedGrant = (status) => (status.holds?.open || unfinishedRecover
 /** A lift does not say whether it closed a bar, under which no grant is live. @param {Receipt} receipt @returns {string} */
 function lifted(receipt) {
   const { closes, covered = 0 } = receipt.hold ?? {};
+  if (isOfRecovery(receipt) && !covered) return `recovery ${closes} holds no grant any more`;
   if (isOfRecovery(receipt)) return `${counted(covered, "grant")} confirmed; recovery ${closes} holds any others as before`;
   if (receipt.target.patient || covered) return `hold ${closes} was lifted`;
   return `bar or hold ${closes} was lifted, so the app can be granted again unless it has another`;

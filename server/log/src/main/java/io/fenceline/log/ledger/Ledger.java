@@ -272,12 +272,18 @@ public final class Ledger {
         found(entry.getFound());
         recoveries.payAfterRestore(owed -> applyOwed(owed, entry.getFound().getAt()));
       }
-      case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
+      case REQUEST -> {
+        request(entry.getRequest(), ahead, answer, answered);
+        recoveries.closeHoldIfEmpty(revokeRequests, entry.getRequest().getOrdered());
+      }
       case REGISTRY -> {
         registry.apply(entry.getRegistry());
         migration.registryChanged();
       }
-      case EXPIRY -> doubtedEnds.apply(entry.getExpiry());
+      case EXPIRY -> {
+        doubtedEnds.apply(entry.getExpiry());
+        recoveries.closeHoldIfEmpty(revokeRequests, entry.getExpiry().getOrdered());
+      }
       case TIME -> time.apply(entry.getTime());
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());

@@ -52,6 +52,7 @@ public final class Recoveries {
 
   private static final int FIRST_VERSION_OF_RESTORES_DEBTS = 6;
   private static final int FIRST_VERSION_OF_DOUBTED_ENDS = 7;
+  private static final int FIRST_VERSION_OF_CLOSED_HOLDS = 9;
   private static final int PATIENTS_AT_ONCE = 20_000;
 
   private final Rows rows;
@@ -286,6 +287,30 @@ public final class Recoveries {
             .setCaseReference(stub().getCaseReference())
             .setReason("the log lost its majority");
     event.addItemsBuilder().setEnded(0).setCovered(count).setKnown(true);
+    requests.recent().endRevoke(at.getLatestMicros());
+    requests.revoked().accept(event);
+  }
+
+  /**
+   * Once an open recovery holds no grant, a confirmation that frees none says so at the next
+   * position. Readers of the stream stop whole apps until some confirmation comes.
+   */
+  void closeHoldIfEmpty(RevokeRequests requests, Moment at) {
+    RecoveryStateOrBuilder state = head.getRecoveryOrBuilder();
+    if (!state.getOpen()
+        || state.getEmptied()
+        || state.getUnconfirmed() > 0
+        || RowsVersion.entries(head) < FIRST_VERSION_OF_CLOSED_HOLDS) {
+      return;
+    }
+    head.getRecoveryBuilder().setEmptied(true);
+    Revoked.Builder event =
+        requests
+            .next(REQUESTER, at, at)
+            .setAction(Revoked.Action.ACTION_LIFT)
+            .setCaseReference(stub().getCaseReference())
+            .setReason("no grant is left to confirm");
+    event.addItemsBuilder().setEnded(0).setKnown(true).setCloses(stub().getId());
     requests.recent().endRevoke(at.getLatestMicros());
     requests.revoked().accept(event);
   }

@@ -107,7 +107,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
                         : subject(r.target())
                             + " was freed of one hold, which covered "
                             + liveGrants(covered(r))
-                            + "." + mayBeBar(r),
+                            + "."
+                            + mayBeBar(r),
                     "A grant that another hold covers stays held, and one that was revoked stays revoked. This does not say that any work stopped."),
                 Stream.ofNullable(r.recovery()).map(Recovery::describe))
             .toList(),

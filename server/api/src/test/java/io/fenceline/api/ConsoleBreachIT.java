@@ -106,7 +106,9 @@ class ConsoleBreachIT {
 
     list("case", "B/1", "#save-list");
     soon(() -> assertThat(savedName()).isNotEqualTo(saved));
-    soon(() -> assertThat(downloads.resolve(savedName())).hasSameBinaryContentAs(downloads.resolve(saved)));
+    soon(() ->
+        assertThat(downloads.resolve(savedName()))
+            .hasSameBinaryContentAs(downloads.resolve(saved)));
     soon(() -> assertThat(downloads.resolve(savedName() + ".proof")).isNotEmptyFile());
   }
 

@@ -12,16 +12,16 @@ import com.google.common.hash.Hashing;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import io.fenceline.receipt.Target;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
@@ -156,7 +156,9 @@ class EdgesTest extends OnThreeNodes {
     for (int life = 0; life < 2; life++) {
       client.grant(Grant.of("nightly", "a", "s")).join();
       endings.add(client.revoke(Targets.patient("nightly")).await().id());
-      client.revokeBatch(IntStream.range(0, 10_000).mapToObj(i -> idle.get(i % 2)).toList()).await();
+      client
+          .revokeBatch(IntStream.range(0, 10_000).mapToObj(i -> idle.get(i % 2)).toList())
+          .await();
     }
 
     GrantHistory history = client.grantHistory(Targets.patient("nightly")).join();

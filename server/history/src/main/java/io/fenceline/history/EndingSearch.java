@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +149,7 @@ final class EndingSearch {
   /** The era's revokes that cover a grant: at most one more than can still be examined. */
   private Deque<Step> newestIn(HistoryView view, Era era) {
     Deque<Step> found = new ArrayDeque<>();
-    Map<List<Walk>, Step> idle = new IdentityHashMap<>();
+    IdentityHashMap<List<Walk>, Step> idle = new IdentityHashMap<>();
     long end = Math.min(listing.getPosition(), era.revokes().last());
     Query query =
         new Query(coverage.wholePatient(), null, null, era.revokes().first() - 1, Query.MAX_LIMIT);
@@ -174,7 +173,7 @@ final class EndingSearch {
    *
    * @param idle those since the last other revoke, by the grants that they cover
    */
-  private void add(Revoke revoke, Deque<Step> found, Map<List<Walk>, Step> idle) {
+  private void add(Revoke revoke, Deque<Step> found, IdentityHashMap<List<Walk>, Step> idle) {
     if (!Objects.equals(revoke.ended(), 0) || revoke.target().patient().isEmpty()) {
       if (!idle.isEmpty()) {
         idle.clear();

@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class ExportServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1_024;
   static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  /** An access token takes about 75 bytes for each of its tickets. */
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
   private static final int EVENT_LOOPS = Runtime.getRuntime().availableProcessors() < 8 ? 2 : 4;
 
   /** Keep-alive probes fetch a full reader's TCP window again if its update was lost. */
@@ -159,7 +164,10 @@ public final class ExportServer implements AutoCloseable {
         var bodies = new RequestRoom();
         channel
             .pipeline()
-            .addLast(new HttpServerCodec(), bodies, new HttpObjectAggregator(MAX_REQUEST_BYTES))
+            .addLast(
+                new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
+                bodies,
+                new HttpObjectAggregator(MAX_REQUEST_BYTES))
             .addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS))
             .addLast(
                 new Exchanges(

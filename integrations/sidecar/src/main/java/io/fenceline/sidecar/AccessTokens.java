@@ -29,6 +29,9 @@ final class AccessTokens {
   /** So that a key which the issuer has withdrawn soon counts no more. */
   private static final Duration REMEMBERED = Duration.ofMinutes(1);
 
+  /** A little over that of {@link IssuerTokens}. */
+  private static final Duration PAUSE_BETWEEN_FETCHES = Duration.ofMillis(1_100);
+
   private record Verified(List<Ticket> tickets, Instant until) {}
 
   private final Guard guard;
@@ -56,7 +59,7 @@ final class AccessTokens {
 
   /** Throws as {@link IssuerTokens#verify} does. */
   List<Ticket> verify(String token) throws Invalid, IOException {
-    JWTClaimsSet claims = issued.verify(token);
+    JWTClaimsSet claims = claimsOf(token);
     List<Ticket> tickets = ticketsIn(claims);
     if (tickets.stream().anyMatch(guard::isForeign)) {
       throw new Invalid("its tickets are another cluster's, or from before a restore");
@@ -68,6 +71,21 @@ final class AccessTokens {
     }
     known.put(token, new Verified(tickets, expiry.isBefore(soon) ? expiry : soon));
     return tickets;
+  }
+
+  /** A key may be newer than the last fetch, but not than one from after its token came. */
+  private JWTClaimsSet claimsOf(String token) throws Invalid, IOException {
+    try {
+      return issued.verify(token);
+    } catch (IssuerTokens.NoSuchKeyYet tooSoon) {
+      try {
+        Thread.sleep(PAUSE_BETWEEN_FETCHES);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IOException("the wait for them was interrupted", e);
+      }
+      return issued.verify(token);
+    }
   }
 
   private static List<Ticket> ticketsIn(JWTClaimsSet claims) throws Invalid {

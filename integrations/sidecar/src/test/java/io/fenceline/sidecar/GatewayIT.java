@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
@@ -30,6 +31,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 class GatewayIT {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final List<String> ASKED = new CopyOnWriteArrayList<>();
+  private static final List<JWK> PUBLISHED = new CopyOnWriteArrayList<>();
 
   private static TestCluster cluster;
   private static HttpServer service;
@@ -54,6 +57,7 @@ class GatewayIT {
   static void start(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, 1);
     key = new RSAKeyGenerator(2_048).keyID("k").generate();
+    PUBLISHED.add(key);
     service =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()), 0);
@@ -94,7 +98,8 @@ class GatewayIT {
       exchange.sendResponseHeaders(200, 0);
       exchange
           .getResponseBody()
-          .write((path.equals("/keys") ? new JWKSet(key).toString() : "secret").getBytes(UTF_8));
+          .write(
+              (path.equals("/keys") ? new JWKSet(PUBLISHED).toString() : "secret").getBytes(UTF_8));
       if ("full".equals(exchange.getRequestURI().getQuery())) {
         exchange.getResponseBody().write(new byte[1_500_000]);
       }
@@ -161,6 +166,32 @@ class GatewayIT {
   }
 
   @Test
+  void aNewKeyWorksAtOnceThoughARetiredOneHasJustUsedUpTheFetches() throws Exception {
+    RSAKey next = new RSAKeyGenerator(2_048).keyID("next").generate();
+    String valid = signed(claims("eve"), next, "next");
+    String retired = signed(claims("eve"), key, "retired");
+    Thread.sleep(2_500);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(send("GET", "/old", retired)).startsWith("401");
+    }
+
+    PUBLISHED.add(next);
+
+    assertThat(send("GET", "/new", valid)).isEqualTo("200 secret");
+  }
+
+  @Test
+  void aTokenMayHaveManyTickets() throws Exception {
+    Map<String, String> tickets = new HashMap<>();
+    for (int i = 0; i < 200; i++) {
+      tickets.put("scope-" + i, cluster.grant("fay", "scope-" + i).toString());
+    }
+
+    assertThat(send("GET", "/many", signed(claims("fay").claim("fenceline_tickets", tickets), key)))
+        .isEqualTo("200 secret");
+  }
+
+  @Test
   void aRequestThatIsRefusedForItsHeadersOccupiesNoThreadOfTheService() throws Exception {
     String token = signed(claims("di"), key);
     var resuming =
@@ -195,8 +226,12 @@ class GatewayIT {
   }
 
   private static String signed(JWTClaimsSet.Builder claims, RSAKey by) throws Exception {
+    return signed(claims, by, "k");
+  }
+
+  private static String signed(JWTClaimsSet.Builder claims, RSAKey by, String id) throws Exception {
     var token =
-        new SignedJWT(new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("k").build(), claims.build());
+        new SignedJWT(new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(id).build(), claims.build());
     token.sign(new RSASSASigner(by));
     return token.serialize();
   }

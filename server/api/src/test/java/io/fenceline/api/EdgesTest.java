@@ -154,7 +154,8 @@ class EdgesTest extends OnThreeNodes {
     List<Target> idle = List.of(Targets.patient("nightly"), Targets.grant("nightly", "a", "s"));
     List<Long> endings = new ArrayList<>();
     for (int life = 0; life < 2; life++) {
-      client.grant(Grant.of("nightly", "a", "s")).join();
+      Target grant = idle.getLast();
+      client.grant(Grant.asOf(grant, client.lookUp(grant).join())).join();
       endings.add(client.revoke(Targets.patient("nightly")).await().id());
       client
           .revokeBatch(IntStream.range(0, 10_000).mapToObj(i -> idle.get(i % 2)).toList())

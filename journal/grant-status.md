@@ -38,7 +38,7 @@ A listing now also says whether a recovery holds the grant, and when an ended gr
   confirmation, and when `recover finish` ended it. It knows that a live one was confirmed if no confirmation came later,
   and that all were once the counts add up. It counts only the first 1,000 receipts of each of the recovery's two cases.
   Otherwise it says "if the recovery still held it then". Recording the position at which a recovery emptied would settle
-  large recoveries too, but changes the ledger's state.
+  large recoveries too, but changes the ledger's state. [That was done later](closing-lapsed-holds.md).
 - Only the last time of granting is kept, and tidying drops it. A lifted hold of a whole app that came before an earlier
   life is then listed with a mark, and not left out.
 - Whether a lifted hold of a whole app came before a grant is decided by comparing two of the leader's times. If the

@@ -48,3 +48,7 @@ an expected failure.
 
 ## Cost
 Reports and departures have a new field, in version 5 of the agent link.
+
+## The rest was fixed before 0.6.0
+An audit took this page for the present state. But a receipt that cannot place some work
+[now names none](../draining-hosts.md#work-that-cannot-be-placed), and the expected failure above passes as an ordinary test.

@@ -15,3 +15,11 @@ the grant's row, which is a new format of the ledger and does not help for older
 
 ## Test
 `EdgesTest.aHistoryThatStopsShortOfAnEndingSaysSo` asserts what `docs/api.md` states.
+
+## Narrowed in 0.6.1
+The limit bounds what the search keeps, and a revoke that names the patient and ended nothing need not be kept. Those
+between two other revokes are now one step with a count, for each set of grants that they cover. So a connector that
+repeats a withdrawal every night hides no ending. `EdgesTest.revokesThatEndedNothingOfAPatientsHideNoEnding` has 20,000 of them.
+
+The limit still holds for 10,000 revokes that ended a grant or named a whole app, and the older test now uses the latter.
+More than that would need a history in pages, which was not built. The change was not timed.

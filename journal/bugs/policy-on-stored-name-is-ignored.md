@@ -40,6 +40,21 @@ were tried on PostgreSQL 15.
 | refuse a table whose row in `pg_class` is newer but unchanged | A repeated `GRANT ... ON ALL TABLES`, as deploy scripts run, left the very same trace: a new `xmin` and the same hash. It would stop a sound service. |
 | an event trigger, which `hide_values` could add as a superuser | It refused the plain command, but missed one that a `DO` block computed, since SQL cannot read a command's parts. The owner's `pg_restore -1` then failed with "permission denied to create event trigger". |
 
+An audit of 0.6.0 proposed the first again for databases without the event trigger, perhaps with a digest of the row.
+Both conditions were tried as queries beside the real protect.sql on PostgreSQL 15, as an owner who is no superuser.
+
+| what the owner did to the stored table | the row is newer | it is newer, with the same digest |
+| --- | --- | --- |
+| `ENABLE`, which must be refused | refused | refused |
+| `ENABLE`, before or after a `VACUUM FULL` | refused | **missed** |
+| a repeated `GRANT ... ON ALL TABLES` | **refused** | **refused** |
+| `TRUNCATE`, `VACUUM FULL`, or a setting of autovacuum | **refused** | passed |
+| `VACUUM ANALYZE` or `CREATE INDEX` | passed | passed |
+| `pg_restore`, with or without `-1` | **refused** | not tried |
+
+A refusal stops every statement on the table until its owner acts. So the first would stop a sound service after
+ordinary upkeep, and the second still does after a deploy script, while it misses the command. Neither was kept.
+
 ## Test
 Three tests in `SetUpIT`, and `MigrationsIT.aPolicyThatIsEnabledUnderTheStoredNameIsNotIgnored`, failed before.
 `OwnersIT.aTableOfVersion3IsBroughtUpToDate` shows that an upgrade tells a staged policy from an ignored one.

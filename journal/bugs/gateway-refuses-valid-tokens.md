@@ -1,0 +1,30 @@
+# The gateway refused three kinds of valid token
+
+## Who found it
+
+A tester, a model, with a real sidecar.
+
+## How it showed
+
+A token with 150 tickets got 400. One under a new key got 401 if two requests under a retired key had come within the
+second before. One that was signed with EdDSA got 401.
+
+## Cause
+
+The server had Netty's default of 8 KiB of headers. The issuer's keys are fetched at most twice a second, and the gateway
+took "not among the keys that were just fetched" for "not the issuer's". The JOSE library checks EdDSA only with another library.
+
+## Fix
+
+Headers may have 64 KiB. A token whose key is missing from a fetch that may be older than the token waits out the pause,
+and is checked once more. An answer of 503 would have been simpler, but a client with a retired key must get 401 to
+replace its token. EdDSA came with the rewriting of `IssuerTokens` for sign-ins.
+
+## Test
+
+`GatewayIT.aTokenMayHaveManyTickets` and `aNewKeyWorksAtOnceThoughARetiredOneHasJustUsedUpTheFetches`.
+
+## Cost
+
+A token under an unknown key can wait 1.1 s for its 401, and keeps its connection meanwhile. The 1,024 connections can
+hold 64 MiB of headers.

@@ -28,6 +28,15 @@ ADOPT = ["tini", "-s", "-g", "-p", "SIGTERM", "--"]
 OWN_NETWORK = str(Path(__file__).resolve().with_name("own-network"))
 # These run Maven or npm.
 NEEDS_REGISTRY = r"deploy/dist/(Release|ConsentExample)IT|verification/lint/check"
+# Each line names a tester's script that is expected to fail, and says "registry" if it runs Maven.
+OPEN_BUGS = "verification/open-bugs/list"
+SCRIPTS = "journal/bugs/scripts/"
+FIRST_PORT, PORTS_EACH = 2000, 200
+
+
+def open_bugs() -> dict[str, list[str]]:
+    lines = map(str.split, Path(OPEN_BUGS).read_text().splitlines())
+    return {SCRIPTS + script: notes for script, *notes in lines}
 
 
 @dataclass(frozen=True, order=True)
@@ -53,6 +62,10 @@ class Job:
     @property
     def is_class(self) -> bool:
         return TESTS in self.path
+
+    @property
+    def shows_a_bug(self) -> bool:
+        return self.path.startswith(SCRIPTS)
 
     @property
     def name(self) -> str:
@@ -84,13 +97,19 @@ class Job:
     @property
     def network(self) -> list[str]:
         """The words before its command that give it a network of its own, as only root can."""
-        return [] if os.geteuid() or re.match(NEEDS_REGISTRY, self.name) else [OWN_NETWORK]
+        fetches = self.shows_a_bug and "registry" in open_bugs()[self.path]
+        is_shared = os.geteuid() or fetches or re.match(NEEDS_REGISTRY, self.name)
+        return [] if is_shared else [OWN_NETWORK]
 
     def command(self, reports: Path) -> list[str]:
         """Runs it in its directory, on the jars that were just built."""
         if not self.is_class:
             # Without --foreground, so that the script's own children are ended too.
-            return [word for word in TIME_LIMIT if word != "--foreground"] + [self.path]
+            limit = [word for word in TIME_LIMIT if word != "--foreground"]
+            if self.shows_a_bug:
+                port = FIRST_PORT + PORTS_EACH * list(open_bugs()).index(self.path)
+                return [*limit, "verification/open-bugs/expect", self.path, str(port)]
+            return [*limit, self.path]
         java_25 = f"{os.environ['JAVA_HOME']}/bin/java"
         if self.older_java:
             home = os.environ[f"JAVA_{self.older_java}_HOME"]
@@ -123,10 +142,14 @@ def files_in(place: Path) -> Iterator[Path]:
 
 
 def find(place: str) -> Iterator[Job]:
-    """Every *Test and *IT class, and every program named check, at or under that path."""
+    """Every *Test and *IT class, program named check and open bug, at or under that path."""
     for file in files_in(Path(place)):
         path = os.path.relpath(file)
         if TESTS in path and path.endswith(("Test.java", "IT.java")):
             yield Job(path)
         elif file.name == "check" and path != MODELS:
+            yield Job(path)
+        elif path == OPEN_BUGS:
+            yield from map(Job, open_bugs())
+        elif path.startswith(SCRIPTS) and path in open_bugs():
             yield Job(path)

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Target(ElementType.METHOD)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's name in docs/known-issues.md. */
+  /** The bug's name in the README's known issues. */
   String name();
 
   /**

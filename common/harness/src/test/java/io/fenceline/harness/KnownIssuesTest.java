@@ -12,9 +12,10 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** The manual's known issues and the tests that are expected to fail are the same list. */
+/** The README's known issues and the tests that are expected to fail are the same list. */
 class KnownIssuesTest {
-  private static final Path PAGE = HOME.resolve("docs/known-issues.md");
+  private static final Path PAGE = HOME.resolve("README.md");
+  private static final Path SCRIPTS = HOME.resolve("verification/open-bugs/list");
 
   private static final Pattern MARKED =
       Pattern.compile("@KnownBug\\([^)]*?name\\s*=\\s*\"([^\"]+)\"");
@@ -33,16 +34,19 @@ class KnownIssuesTest {
         marked.addAll(found(MARKED, Files.readString(file)));
       }
     }
+    for (String line : Files.readAllLines(SCRIPTS)) {
+      marked.add(line.replaceAll("^\\S+/| .*", ""));
+    }
 
     assertThat(found(LISTED, Files.readString(PAGE))).containsExactlyInAnyOrderElementsOf(marked);
   }
 
   @Test
-  void theReadmeNamesFiveOfThem() throws IOException {
-    assertThat(found(NAMED, Files.readString(HOME.resolve("README.md"))))
-        .hasSize(5)
-        .doesNotHaveDuplicates()
-        .isSubsetOf(found(NAMED, Files.readString(PAGE)));
+  void allButFiveAreFoldedAndNoneIsNamedTwice() throws IOException {
+    String page = Files.readString(PAGE);
+
+    assertThat(found(NAMED, page.substring(0, page.indexOf("<details>")))).hasSize(5);
+    assertThat(found(NAMED, page)).doesNotHaveDuplicates();
   }
 
   private static List<String> found(Pattern pattern, String text) {

@@ -7,7 +7,7 @@ whose fixes need nothing of a user, so the steps of an upgrade were hard to find
 
 ## The README
 
-The full list became [a page of the manual](../docs/known-issues.md), and `KnownIssuesTest` now compares that page with
+The full list became [a page of the manual](../README.md#known-issues), and `KnownIssuesTest` now compares that page with
 the expected failures. It also checks that the README names five issues of that page. The list is sorted by harm, with
 losses first, so its first five were all losses. The README has the first three losses and the first two leaks instead,
 since a reader comes to Fenceline to stop leaks. Each limit that left the README was already in the manual.

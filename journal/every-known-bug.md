@@ -51,7 +51,7 @@ inside the scripts, and none was run on the build of its bug to see that it can 
 
 | script | cause |
 | --- | --- |
-| `fleet/stopping-both-agents-holds-receipts` | Receipts took up to 4.1 s. That is the [known issue](../docs/known-issues.md) `agent-stop-holds-receipts`, and it showed on 04dc6709 too. |
+| `fleet/stopping-both-agents-holds-receipts` | Receipts took up to 4.1 s. That is the [known issue](../README.md#known-issues) `agent-stop-holds-receipts`, and it showed on 04dc6709 too. |
 | `upkeep/survivor-restore-hides-missing-archive` | A starved run did not reach the check. In the next, `restore` of a survivor exited with 0 and named no missing file. In a third it exited with 4, and so did 04dc6709 in one run. [Both answers are right](#the-survivors-restore). |
 
 ## Did not reach the check

@@ -18,7 +18,7 @@ No name left only by being renamed or merged. The list of ba28850b also had 5 ne
 ## Remaining in part
 
 Each was fixed for the case in its test, and the rest was left to the manual. That rest breaks no assumption, so these
-belong among the [known issues](../docs/known-issues.md). This comes from reading, and none has an expected failure.
+belong among the [known issues](../README.md#known-issues). This comes from reading, and none has an expected failure.
 
 | name | what is left |
 | --- | --- |

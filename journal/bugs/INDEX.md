@@ -1,7 +1,7 @@
 # Every bug, under its cause
 
 [The kinds](README.md) and the labels are a model's. An entry with no mark is closed. **Open** means that all or part of
-it is a [known issue](../../docs/known-issues.md), and **limit** that the manual states it as a limit.
+it is a [known issue](../../README.md#known-issues), and **limit** that the manual states it as a limit.
 
 ## Not known was taken for none
 

@@ -6,7 +6,7 @@ mistake, and says what each kind taught. [The index](INDEX.md) lists every entry
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
 has checked them, and many bugs would fit two kinds, so the counts are rough.
 
-An entry is *open* if all or part of it is among the [known issues](../../docs/known-issues.md) of release 0.6.0, as 55
+An entry is *open* if all or part of it is among the [known issues](../../README.md#known-issues) of release 0.6.0, as 55
 are. Another 11 are *limits* that the manual states. The others are closed. Entries are seldom updated, so where one
 calls itself open or fixed, the index is the later word. These known issues have no entry of their own:
 `tests-fail-now-and-then`.

@@ -47,3 +47,8 @@ Under [the rule of measured time](../measured-time.md), clocks that are ahead re
 `clocksThatAreAllAheadFromTheStartEndNoGrantEarly` passes. The late half stays open. Ten hours of outage that end with the clocks
 nine hours behind leave every node in the same state as one hour of outage. Only holding every grant that has an end after
 each whole reboot would close it.
+
+## Narrowed by the hosts' clocks
+After an outage that no node measured, ends are held by the hosts' clocks if most sampled hosts are over a minute ahead of
+the nodes. `OneWrongClockTest.hostsShowAnOutageThatTheNodesClocksHide` shows it, and it was not tried on running programs. The
+bug stays open where the hosts are behind too. [One time decides](../one-time-decides.md) has the options.

@@ -40,6 +40,17 @@ and now wait at their end. Rows that they hand out earlier could be kept back on
 `DurableReadsIT.soDoesItsInsertThatBreaksAKey` and three cases in `tables.py` failed without this. Each such failure
 costs one more statement in Java and three in Python, which was not timed.
 
+### Every statement of a guarded process waits: tried, and not kept
+An audit of 0.6.0 proposed that a plain connection's statement should wait without a ticket too. A trial of 20 lines in
+`SelfCommits` ran `await_durable` after each such statement. `PlainConnectionsIT` passed, but `DurableReadsIT` hung in
+both of two runs. In the second, the stack showed the cause. The `ALTER SYSTEM` that drops the absent standby was waiting
+for a commit that waited for that standby, so the reload that would end both never came.
+
+In auto-commit mode the statement's locks are gone by the time of the wait, so it cannot tell whether it read a declared
+table, and must always wait. A health check or an operator's tool in a guarded process would hang in the same way.
+Giving each statement a transaction of its own, as under a ticket, would spare those at three more statements each. That
+was not tried, and the trial never reached the expected failure, so it did not show that the reader is mended either.
+
 ## Test
 `DurableReadsIT`. It replaces an expected failure which asked that the reader get no row at once. That cannot be had for
 an update or a deletion, so the new test asks that it get no answer until the commit is durable.

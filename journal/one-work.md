@@ -45,3 +45,6 @@ not been tried, and would also refuse the threads of other frameworks. It stays 
 A reviewer, also a model, found two more by reading. A visit counted as mixed only if the giver lacked a ticket of the host's, but
 `complete` gives the giver those very tickets as a guess. And the giver did not hear of a cache's guessed sources. Both are mended,
 the second without a test of its own.
+
+## Since then
+The simpler design [has been built](every-task-is-a-work.md), and `Visit` is gone.

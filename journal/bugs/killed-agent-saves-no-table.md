@@ -71,3 +71,5 @@ looks at a directory, which were made before too.
 
 A sync before each report would pass that test. It puts every host's disk into every receipt, and a stalled disk would cost its host the lease. It would not close the
 bug either, since a revoke that was accepted and has reached no host is in no table. The consent system's export remains the backstop, and until it confirms a grant that grant is held.
+
+A later proposal was to refuse tmpfs and overlayfs as the default place, which `statfs` names. There was no time to try it.

@@ -1,4 +1,4 @@
-# Open in part: a request did not hear of its task's task
+# A request did not hear of its task's task
 
 ## Who found it
 A model tester.
@@ -48,3 +48,9 @@ That test now passes. Making every task a work was not needed.
 ## What is left
 A task that nobody follows can still take the result of one of Spring's. That hand-off looks just like one from a thread of the application's own or
 of another framework, from which `@Async` must go on working. So no refusal can tell them apart, and only a hook for each further executor would help.
+
+## Closed
+A task that Spring is given by a thread with no work and no permit now gets no work either, unless that is the starting thread. Its
+first effect or guarded read is refused, and names `Work.begin`. The argument above was wrong: `@Async` need only go on working for
+tasks that touch no patient's data. The expected failure, which demanded success, became the way `spring` of
+`WardIT.anEffectOnAnExecutorThatTheGuardDoesNotFollowIsRefused`, which failed on 0.6.0. Other frameworks' threads, such as Quartz's, now need a `Work.begin`.

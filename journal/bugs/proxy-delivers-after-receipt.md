@@ -33,3 +33,5 @@ stand behind an ingress, and a cloud's balancer may be unable to add the header.
 
 ## Since then
 Spring's responses have the same limit. A limit of 0 would close the bug for proxies that show themselves, by refusing every response behind an ordinary ingress. Nothing closes it for a proxy that does not.
+
+A proxy is [now assumed](newest-nginx-escapes-proxy-limit.md), so the limit also holds for one that does not show itself.

@@ -63,3 +63,8 @@ own work's, since a library may hand out anyone's. `norDoesOneThatALibraryHasWra
 
 The cost is three small objects for each library's stage in a work, which was not timed. A stage whose object is of two functional types is still not
 wrapped, since nothing says which of them the caller needs.
+
+## A stage of two types, and a value from a plain executor
+A stage whose code has two functional types is now kept out of its host by a proxy, as a library's stage is. A stage that waits for
+another work's value gets that work's tickets from the value, since the maker has left a plain executor's thread by then.
+`WardIT.aStageOfTwoTypesGainsNoTicketFromTheWorkThatSetsItOff` and `soDoesOneWhoseValueWasMadeOnAPlainExecutor` failed on 0.6.0. See [every task is a work](../every-task-is-a-work.md).

@@ -43,3 +43,7 @@ skips a handler whose future is done, so one that was still queued would never r
 its fix. `evenIfTheApplicationMadeTheFutureItself` was an expected failure until then, and so was
 `orAnExecutorPassesAFuturesTaskOnLater`.
 So was `orAnExecutorPassesAStagesTaskOnLater`. `orAHandlersTask` is the one for what is open.
+
+## Two more designs, on paper
+Giving the handler's task to its executor again does not help, since the executor is the very one that shelves it. Failing the future and
+calling the handler later would run the next stages before a handler that is only queued, and drop what `handle` returns. Neither was built.

@@ -1,4 +1,4 @@
-# Open: a storm holds up new grants
+# A storm held up new grants
 
 ## How it showed
 [The national run](../national-run.md) makes 3,000 grants a second, each of which ends 10 s later, through the same client as its 10,000 revokes. A grant that waits for longer than that is refused, and counted.
@@ -25,9 +25,16 @@ passed costs a lookup as well, so the benchmark's short ends deepen the hole.
 My first guess was that revokes filled the one window, so each kind got its own. **No run has shown a gain from that,** since a waiting revoke still blocks the queue. It was kept, because a revoke no longer waits for a window full of grants.
 The wider window did no better than the first run did, so it was left out. These are single runs on different leaders, and the first was on other machines.
 
-## What is left to try
-Give grants a small share at all three places, and have the client join waiting grants into a batch, as it does with revokes. That must be timed against the slowest receipt after an election, which
-[a wider window once doubled](../ready-successor.md#the-client).
+A tester, which was a model, later showed it with no fault. With nodes 220 ms apart and 10,000 revokes a second, the storm's client got no grant or lookup at all.
+
+## Fix
+The client has a queue for each window. Revokes still go first, but leave the other kinds a quarter of each burst. [The API's rule of 1,500](storm-holds-up-other-tokens-grants.md) is gone.
+A review showed that the leader's reserve had played no part, since one client's 512 grants always fit it.
+
+The windows are as wide as before, because [a wider one once doubled](../ready-successor.md#the-client) the slowest receipt after an election. So [one client still falls short of the peak](grants-trail-at-long-delays.md) at long delays.
 
 ## Test
-`ClientTest.aGrantReachesALogThatIsBehindWithRevokes` is the expected failure. It shows only the client's part.
+`ClientTest.aGrantReachesALogThatIsBehindWithRevokes` was the expected failure, and now passes. In the tester's script no grant or lookup failed, and the slowest took 0.5 s. The national run was not repeated.
+
+## Cost
+Not timed. After an election, up to 512 waiting grants now reach the new leader beside the first revokes, where they used to wait. That may lengthen the slowest receipt.

@@ -439,7 +439,7 @@ class KeycloakGrantsIT {
         IntStream.range(0, Limits.CONNECTORS_HOLDS_PER_GRANT)
             .mapToObj(i -> await(client.beginHold(grant, Hold.IN_DOUBT, "a doubt", i + patient)))
             .toList();
-    IntStream.range(inTheKeptPlaces.size(), Limits.HOLDS_PER_PATIENT)
+    IntStream.range(0, Limits.HOLDS_PER_PATIENT)
         .forEach(i ->
             await(
                 client.beginHold(

@@ -65,3 +65,7 @@ that was deleted, which only a history shows. That fits this cause, though I hav
 - A withdrawal from a plain file still becomes a revoke after a day, with no export at all.
 - A program of 0.5.0 refuses an id's record in format 3, and asks to be upgraded.
 - Nothing was timed.
+
+## Since then
+[Revoking on proof](revoking-on-proof.md) ends the rule of one day, narrows the proofs by time, and traces the failures
+of seeds 3 and 5.

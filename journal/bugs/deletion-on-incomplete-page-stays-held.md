@@ -36,3 +36,8 @@ A model tester then found what is left. If the deleted Consent was the patient's
 patient, so no run looks at her record and the grant stays held. A fix must list the open holds, and know that the export
 covers every patient, which `--whole` does not say. `SecondWithdrawalIT.aWholeExportRevokesAlthoughItHasNothingOfThePatient`
 is the expected failure.
+
+## Fixed in 0.6.1
+With `--whole` and `--exported`, a load also visits each patient who has such a hold, and settles one that is for a
+deletion. `SecondWithdrawalIT.aWholeExportRevokesAlthoughItHasNothingOfThePatient` is no longer an expected failure. My
+first version [reached too far](other-tenants-export-revokes-replaced-grant.md). It costs a listing of the open holds.

@@ -71,3 +71,9 @@ They [refuse a log that takes none](../connectors-need-holds.md). That page says
 ## Why no fix is left
 One case remains: the patient's record has no room to note the hold. A hold that is not on record is lifted by the next run, so the server can only revoke before the commit, revoke after it, or refuse the write.
 The second leaves a stored withdrawal with live access if the server stops, and the third keeps that patient from withdrawing. The first ends only grants that the patient has just asked to end.
+
+## Room is kept for withdrawals
+New permits now leave the last 8 kB of a record free, so `HapiServerIT.norDoesOneOfAPatientWhoseRecordIsFull` is no
+longer an expected failure. The bug stays for a record that withdrawals and denials have filled, or that was full before
+the upgrade, and `evenIfItIsFullOfWithdrawals` shows it. The section above is too sure: the note could go in a record of
+its own. That was not built, since every run would have to read it before a lift, and older servers would not.

@@ -23,3 +23,7 @@ A consent that was given between such a deletion and its load keeps the old tick
 The tester then found that a hold which 0.5.1 had placed still lost its tickets, in 3 of 120 patients, since it is dated 1970.
 Any other Consent now replaces such a one. That can give old tickets back to a consent made within the hold's one day, which
 is the lesser harm, since a purge cannot be undone. `soIsOneThatAnEarlierReleaseHasHeld` tests it.
+
+## Such a hold is now dated
+It no longer ends after a day, so the lesser harm would have grown. It now counts from when the log placed it, and a
+later consent gets a new ticket. `soIsOneThatAnEarlierReleaseHasHeld` has both cases.

@@ -66,6 +66,16 @@ two changes before its first run: the count of entries from before the export, a
 It passed its first 20 seeds, and I trusted that for too long. Of 150 seeds, [five fail](bugs/unseen-replacement-costs-held-ticket.md).
 Four lose a ticket, and in the fifth the model asks for what the files cannot show.
 
+## Tests that had to change
+
+Four tests in `WithdrawnAccessIT` and `ConsentDecisionsIT` called a file whole that lacked a standing Consent. Two now include
+it, and two stamp their permit later. The pages of `wholeExportsEndTheGrant` now state a time, and one row of
+`SecondWithdrawalIT` expects a hold where only a Bundle's clock says that it is newer.
+
+Another model read these changes and found three weaknesses. The pages all had one id, so a test of included entries checked
+nothing once ids were counted. The race with a partial file had been changed without need. And no case pinned the minute or
+the 14 hours. Each page now has its own id, that race is as it was, and `ExportProofIT` has the missing cases.
+
 ## What it costs
 
 - Withdrawn data is purged later in several cases, and only by an operator's act if no whole export is ever loaded.

@@ -148,6 +148,49 @@ class ExportProofIT extends OnePatient {
   }
 
   @Test
+  void aPermitThatAWholeExportLackedIsNamedUntilANewerOneHasIt() {
+    load(permit(1));
+    load(withdrawal(1));
+    JsonNode older = consent("older", dated(1), meta(1, 1));
+    assertThat(load(older).notes).contains(Absences.GONE);
+    assertThat(state()).isEqualTo(REVOKED);
+    load(withdrawal(1), older);
+    assertThat(usable()).containsExactly(diary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 70})
+  void anExportWithALaterStampMustBeginAMinuteAfterTheWithdrawal(int seconds) {
+    load(permit(1));
+    loadPart(withdrawal(1));
+    Load.exportedAt(
+        client, day(2).plusSeconds(seconds), consent("other", dated(3), meta(1, 3), GOALS));
+    assertThat(state().epoch()).isEqualTo(seconds > 60 ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, 15})
+  void aBundlesOwnTimeSettlesAnUnstampedWithdrawalOnlyLongAfterItsLoad(int hours) {
+    load(consent("a"));
+    loadPart(
+        link(
+            Samples.page("Consent", 2, consent("a", "/status='inactive'")),
+            "next",
+            "Consent?page=2"));
+    var records = PatientRecord.store(client);
+    var stored = records.read(List.of(patient)).get(0);
+    Instant loaded = Instant.now().minus(Duration.ofHours(hours));
+    Doubts doubts = stored.value().doubts();
+    List<Pause> earlier = doubts.pauses().stream().map(one -> one.dated(loaded)).toList();
+    records.write(
+        List.of(RecordStore.update(stored, stored.value().with(doubts.withPauses(earlier)))));
+    loadPart(
+        Samples.page("Consent", 1, consent("other", GOALS))
+            .put("timestamp", Instant.now().toString()));
+    assertThat(state().epoch()).isEqualTo(hours > 14 ? 1 : 0);
+  }
+
+  @Test
   void aPatientCanConsentAnewWhileHerConsentIsMissed() {
     export(true, 1, permit(1));
     export(true, 3, withdrawal(2));

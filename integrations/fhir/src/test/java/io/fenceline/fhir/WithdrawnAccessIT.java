@@ -283,7 +283,7 @@ class WithdrawnAccessIT extends OnePatient {
     load(consent("c0", V1));
     for (int round = 0; round < 200; round++) {
       JsonNode withdrawal = consent("c" + round, written(2), INACTIVE);
-      JsonNode next = consent("c" + (round + 1), written(1));
+      JsonNode next = consent("c" + (round + 1), whole ? written(1) : V1);
       CompletableFuture<?> other =
           CompletableFuture.supplyAsync(() -> whole ? load(withdrawal) : loadPart(withdrawal));
       LockSupport.parkNanos(round % 40 * 500_000L);
@@ -686,7 +686,15 @@ class WithdrawnAccessIT extends OnePatient {
     return List.of(pages.split(",", -1)).stream()
         .map(page -> {
           ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
-          bundle.put("type", "searchset").putArray("entry").addObject().set("resource", withdrawal);
+          bundle
+              .put("type", "searchset")
+              .putArray("entry")
+              .addObject()
+              .set(
+                  "resource",
+                  pages.startsWith(page)
+                      ? withdrawal
+                      : consent("on" + page.charAt(0), V1, INACTIVE));
           bundle.put("timestamp", "2026-03-03T09:00:00Z");
           ArrayNode links = bundle.putArray("link");
           String[] urls = page.split(" ", -1);

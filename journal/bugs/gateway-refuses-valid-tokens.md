@@ -20,6 +20,11 @@ Headers may have 64 KiB. A token whose key is missing from a fetch that may be o
 and is checked once more. An answer of 503 would have been simpler, but a client with a retired key must get 401 to
 replace its token. EdDSA came with the rewriting of `IssuerTokens` for sign-ins.
 
+A reviewer, a model, saw that the larger headers had loosened two bounds: 10,000 remembered tokens could take 640 MB, and
+headers were outside the requests' share of the heap. Tokens of over 8 KiB are now verified each time, and headers count
+with their body. Neither has a test of its own. The reviewer also noted that a new key with no id, or with its
+predecessor's, still gets 401 in a second whose fetches are used up. That was left.
+
 ## Test
 
 `GatewayIT.aTokenMayHaveManyTickets` and `aNewKeyWorksAtOnceThoughARetiredOneHasJustUsedUpTheFetches`.
@@ -27,4 +32,4 @@ replace its token. EdDSA came with the rewriting of `IssuerTokens` for sign-ins.
 ## Cost
 
 A token under an unknown key can wait 1.1 s for its 401, and keeps its connection meanwhile. The 1,024 connections can
-hold 64 MiB of headers.
+hold 64 MiB of unfinished headers.

@@ -26,6 +26,9 @@ final class AccessTokens {
   private static final int FETCH_MILLIS = 10_000;
   private static final int MAX_KNOWN = 10_000;
 
+  /** With the count, this bounds what is remembered. A longer token is verified each time. */
+  private static final int MAX_KNOWN_LENGTH = 8 << 10;
+
   /** So that a key which the issuer has withdrawn soon counts no more. */
   private static final Duration REMEMBERED = Duration.ofMinutes(1);
 
@@ -63,6 +66,9 @@ final class AccessTokens {
     List<Ticket> tickets = ticketsIn(claims);
     if (tickets.stream().anyMatch(guard::isForeign)) {
       throw new Invalid("its tickets are another cluster's, or from before a restore");
+    }
+    if (token.length() > MAX_KNOWN_LENGTH) {
+      return tickets;
     }
     Instant expiry = claims.getExpirationTime().toInstant();
     Instant soon = Instant.now().plus(REMEMBERED);

@@ -157,13 +157,26 @@ class EndingsTest extends OnOneNode {
   void anAnswerThatOmitsOldRevokesSaysSo() {
     grant(LABS);
     revoke(LABS);
-    revoke(Collections.nCopies(10_000, LABS).toArray(Target[]::new));
+    revoke(Collections.nCopies(10_000, target("", "diary", "")).toArray(Target[]::new));
     grant(LABS);
     revoke(LABS);
 
     Endings endings = endings("p1", list("p1"));
     assertThat(endings.grants().getFirst().certain()).containsExactly(10_002L);
     assertThat(endings.omittedThrough()).isEqualTo(2);
+  }
+
+  @Test
+  void repeatsThatNameThePatientAndEndNothingAreNoReasonToOmitAny() {
+    grant(LABS);
+    revoke(LABS);
+    revoke(Collections.nCopies(10_000, LABS).toArray(Target[]::new));
+    grant(LABS);
+    revoke(LABS);
+
+    Endings endings = endings("p1", list("p1"));
+    assertThat(endings.grants().getFirst().certain()).containsExactly(1L, 10_002L);
+    assertThat(endings.omittedThrough()).isNull();
   }
 
   /** Release 0.2.0 wrote the snapshot, after the same steps that the model takes here. */

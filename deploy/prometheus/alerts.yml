@@ -60,7 +60,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: Grants are only held at their ends, and their data is not purged. A log that takes no holds stops all work instead. Check the clocks, and run 'fenceline time confirm'.
+          summary: Grants are only held at their ends, and their data is not purged. A log that takes no holds stops all work instead. Check the clocks, send any extensions that a recovery lost again, and run 'fenceline time confirm'.
       - alert: FencelineHoldUndecided
         expr: time() - max(fenceline_holds_oldest_of_connectors_timestamp_seconds > 0) > 2 * 86400
         labels: { severity: warning }

@@ -89,7 +89,7 @@ public final class StatusCommand extends ClientCommand {
     return doubt == null
         ? ""
         : TimeCommands.describe(status, doubt)
-            + " Check the clocks, and run 'fenceline time confirm'.\n";
+            + " Check the clocks, send any extensions that a recovery lost again, and run 'fenceline time confirm'.\n";
   }
 
   private static String setAside(@Nullable List<String> hosts) {

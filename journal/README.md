@@ -27,6 +27,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [what-no-default-closes](what-no-default-closes.md): Twelve bugs that no design ends, the two refusals that narrow them, and the attempts to break their arguments.
 - [measured-time](measured-time.md): The log's time advances only by what boot clocks measured, and only an operator believes the wall clocks.
 - [announced-holds](announced-holds.md): A mass of doubted ends is held at the hosts before its holds are made.
+- [one-time-decides](one-time-decides.md): Ends, dates and expiry go by the majority's clock, and not by an edge of a receipt's time.
+- [kinds-of-state](kinds-of-state.md): A restore and a recovery carry over each kind of state, or name it.
 
 ## The replicated log
 
@@ -63,6 +65,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [ready-successor](ready-successor.md): An election takes three round trips, and followers rehearse the lead.
 - [after-an-election](after-an-election.md): A new leader gets the oldest revokes first, and the hosts of a paused one leave it at once.
 - [a-billion-grants](a-billion-grants.md): What grew with the size of the state, and what a start, a new host and midnight cost now.
+- [limits-by-bytes](limits-by-bytes.md): What a node holds is bounded in bytes, and each kind of request is weighed.
 
 ## The API, the client and the command
 
@@ -90,6 +93,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [command-start-up](command-start-up.md): The command starts from an archive of loaded classes.
 - [console-truth](console-truth.md): The console draws everything from one status, and shows its age.
 - [grant-status](grant-status.md): The node works out why a grant is stopped and since when, for the console and the command alike.
+- [authorising-writes](authorising-writes.md): The leader authorises a write when it orders it.
 
 ## Receipt latency
 
@@ -129,6 +133,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one. Feeders replaced the relays.
 - [election-bursts](election-bursts.md): Agents stay with their node through an election.
 - [feeding-a-site](feeding-a-site.md): Hosts are fed from their own site, distant links cost three round trips, and hosts without feeders queue at the log.
+- [leases-by-any-path](leases-by-any-path.md): A host keeps its lease while any path could bring one.
 
 ## The agent and the guard
 
@@ -197,6 +202,9 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [offsets-and-topics](offsets-and-topics.md): Each Kafka commit names the topic that its records came from.
 - [newer-exports](newer-exports.md): A Consent's withdrawal becomes a revoke only on a provably newer export.
 - [connectors-need-holds](connectors-need-holds.md): Connectors refuse a log that takes no holds, and have no weaker mode.
+- [every-task-is-a-work](every-task-is-a-work.md): A work has one set of tickets, and each task or stage is a work of its giver.
+- [revoking-on-proof](revoking-on-proof.md): A connector revokes only on proof, and holds on what it infers.
+- [one-snapshot](one-snapshot.md): A statement of erasure counts all of a database's tables in one snapshot.
 
 ## Receipts and history
 
@@ -212,6 +220,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [history-archive](history-archive.md): Old history leaves a node only once two directories are known to hold it.
 - [claims-of-receipts](claims-of-receipts.md): The words claim only guarded work, and name weaker guards, with no change of format.
 - [listed-signers](listed-signers.md): Auditors' files list each signer with its node and quorum, and an upgrade cannot know them all.
+- [closing-lapsed-holds](closing-lapsed-holds.md): Every hold that a reader gets is closed by an event.
 
 ## Verification and release
 
@@ -244,6 +253,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [steady-ci](steady-ci.md): Tests take ports that never repeat, have networks of their own, and run the quick checks first.
 - [one-suite](one-suite.md): One suite covers the main job, and the fleet benchmark meets stalls, departures and ends.
 - [releasing-0.6.0](releasing-0.6.0.md): A review of the last changed tests, the README's commands in three places, and the data of seven earlier builds.
+- [first-fixes-of-0.6.1](first-fixes-of-0.6.1.md): What five testers found and what held, what the first fixes cost, and what nobody has tried.
 
 ## Measurements
 

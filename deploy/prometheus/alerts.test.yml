@@ -166,3 +166,11 @@ tests:
         eval_time: 365s
         exp_samples: [{ labels: "{}", value: 3 }]
       - { expr: ALERTS, eval_time: 410s, exp_samples: [] }
+  - name: a connector's hold that is dated far ahead raises its alarm
+    interval: 1m
+    input_series:
+      - { series: 'fenceline_holds_oldest_of_connectors_timestamp_seconds{instance="n1"}', values: 36000000x3 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FencelineHoldUndecided", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]

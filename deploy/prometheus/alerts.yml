@@ -61,8 +61,9 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Grants are only held at their ends, and their data is not purged. A log that takes no holds stops all work instead. Check the clocks, send any extensions that a recovery lost again, and run 'fenceline time confirm'.
+      # A hold that wrong clocks have dated far ahead would otherwise hide all later ones.
       - alert: FencelineHoldUndecided
-        expr: time() - max(fenceline_holds_oldest_of_connectors_timestamp_seconds > 0) > 2 * 86400
+        expr: abs(time() - max(fenceline_holds_oldest_of_connectors_timestamp_seconds > 0)) > 2 * 86400
         labels: { severity: warning }
         annotations:
           summary: A connector has held a grant for two days. If it was withdrawn, its data is not purged yet. See 'fenceline hold list'.

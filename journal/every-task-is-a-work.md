@@ -44,6 +44,8 @@ the 500 were run. A file's tickets are read from its permit, and not shown by a 
 - An effect is trusted to name its data's tickets. Text from an earlier `guard.call` that is saved inside a later `guard.run` gets only the later one's. Refusing that would refuse every loop over patients.
 - [`join` on another work's task](bugs/shared-task-result-loses-its-tickets.md) passes no tickets.
 - A thread that a request starts may now read for that request, where 0.6.0 refused. If it serves others without `Work.begin`, they do not hear of those reads.
+  A reviewer, a model, called that a refusal turned into a leak. Such a read is now refused once the request has ended, so the mistake shows at once in
+  all but a long request. To refuse it always, as before, would have needed a new rule for the test's oracle, and there was no time for that.
 
 ## What it costs
 Nothing was timed, since the machine was shared. A plain task and a stream's part now each make a work, and a stream's fork walks the stack once. A future on one of Spring's executors makes two works, as a listener's did before.

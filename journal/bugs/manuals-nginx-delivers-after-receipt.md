@@ -29,7 +29,7 @@ That server did not make the buffer grow as far as the tester's did. The short r
 
 ## Test
 The tester's script needs an endless download through the manual's settings, which the limit now refuses, so it cannot run.
-`ProxyIT.theDocumentedNginxDropsWhatAStalledReaderHasNotTaken` passes unchanged.
+`ProxyIT.theDocumentedNginxDropsWhatAStalledReaderHasNotTaken` runs with the limit, and with the header that lifts it. It does not set `tcp_rmem`.
 
 ## Cost
 A long download through nginx needs a setting of the kernel.

@@ -15,7 +15,7 @@ A proxy is assumed. A deployment lifts the limit with `ExportServer.direct()`, t
 contradict a wrong declaration. One more header would have mended this nginx and not the next proxy.
 
 ## Test
-`ProxyIT.aProxyThatIsNotKnownToBeBoundedGetsNoLargeDownload` now also sends a request with no sign of a proxy. It was not run on
+`ProxyIT.aProxyThatIsNotKnownToBeBoundedGetsNoLargeDownload` now also sends a request with no sign of a proxy. `ProgramsIT` has the same for Spring. Neither was run on
 0.6.0. In the tester's script the readers got 919,455 and 796,331 bytes, which is within the limit.
 
 ## Cost

@@ -53,6 +53,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sidecar's reverse proxy: what it passes on, and how it does behind a real nginx. */
 class ProxyIT {
@@ -361,7 +363,10 @@ class ProxyIT {
     String server =
         "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
     serve(cluster.grant("di", "labs").toString(), "x".repeat(PROXIED_BYTES));
-    try (Child nginx = startNginx(server.formatted(front, port), front);
+    int behind = FreePorts.one();
+    try (Child plain =
+            startSidecar("late", service.getAddress().getPort(), behind, "--kind=service");
+        Child nginx = startNginx(server.formatted(front, behind), front);
         var reader = new Socket(InetAddress.getLoopbackAddress(), front)) {
       InputStream download = reader.getInputStream();
       reader.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
@@ -380,20 +385,29 @@ class ProxyIT {
     }
   }
 
-  @Test
-  void theDocumentedNginxDropsWhatAStalledReaderHasNotTaken() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDocumentedNginxDropsWhatAStalledReaderHasNotTaken(boolean isBounded) throws Exception {
+    int behind = FreePorts.one();
+    String name = "cy-" + isBounded;
     int front = FreePorts.one();
     Path page = Path.of(System.getProperty("fenceline.home"), "docs", "exports.md");
     String server =
         DocExamples.blocks(page, "nginx")
             .get(0)
-            .replace(":8080", ":" + port)
+            .replace(
+                ":8080;",
+                ":" + behind + (isBounded ? "; proxy_set_header Fenceline-Proxy bounded;" : ";"))
             .replace("listen 8000", "listen 127.0.0.1:" + front);
-    serve(cluster.grant("cy", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
-    try (Child nginx = startNginx(server, front);
+    serve(
+        cluster.grant(name, "labs").toString(),
+        "x".repeat(isBounded ? DOWNLOAD_BYTES : PROXIED_BYTES));
+    try (Child plain =
+            startSidecar(name, service.getAddress().getPort(), behind, "--kind=service");
+        Child nginx = startNginx(server, front);
         var reader = new SlowReader(front, "/")) {
       int held = reader.held();
-      cluster.revoke("cy", "labs");
+      cluster.revoke(name, "labs");
       Thread.sleep(5_000);
       assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
     }

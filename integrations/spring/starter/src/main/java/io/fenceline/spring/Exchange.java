@@ -266,7 +266,7 @@ final class Exchange implements Work.Response {
     } finally {
       release();
     }
-    work.holdings().assertInvariants();
+    work.holdings().end();
   }
 
   /** Holds the socket to all tickets that the response has come to depend on. */

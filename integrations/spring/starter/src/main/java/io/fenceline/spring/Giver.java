@@ -22,8 +22,23 @@ import org.jspecify.annotations.Nullable;
  */
 record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
     implements TaskOwner {
+  private static final ThreadLocal<Boolean> SHARED = ThreadLocal.withInitial(() -> false);
+
   Giver(Work whole, boolean recurs) {
     this(whole, whole, null, recurs);
+  }
+
+  /** For a task on Spring's executor that runs everyone's tasks, each of which brings its work. */
+  static Runnable forEveryone(Runnable worker) {
+    return () -> {
+      boolean before = SHARED.get();
+      SHARED.set(true);
+      try {
+        worker.run();
+      } finally {
+        SHARED.set(before);
+      }
+    };
   }
 
   /** All that a task which this thread gives may read, or null. */
@@ -109,7 +124,7 @@ record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
 
   private boolean isOnPlainThread(@Nullable Work here) {
     return !whole.isForListener()
-        && (here == null ? !Integration.isThreadBorrowed() : here.isPlainTask());
+        && (here == null ? !Integration.isThreadBorrowed() && !SHARED.get() : here.isPlainTask());
   }
 
   @Override

@@ -394,6 +394,10 @@ final class Holdings {
     return sources.hasGuess(wanted) || (outer != null && outer.hasGuess(wanted));
   }
 
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
   void end() {
     hasEnded = true;
     // A relay of tasks must not keep all the earlier ones alive.

@@ -105,7 +105,7 @@ final class TaskWork implements BeanPostProcessor {
     return task -> {
       Runnable decorated = own instanceof TaskDecorator decorator ? decorator.decorate(task) : task;
       return task.getClass().getName().equals(SHARED_WORKER)
-          ? decorated
+          ? Giver.forEveryone(decorated)
           : carry(decorated, mayBeRefused() && Futures.isOrWraps(task));
     };
   }

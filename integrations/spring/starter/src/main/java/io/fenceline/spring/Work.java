@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -342,6 +343,10 @@ public final class Work {
   void read(List<Ticket> row) throws Refused {
     Principal now = principal();
     if (now.kind() == Kind.UNKNOWN_THREAD && !isInEffect()) {
+      throw unknownThread();
+    }
+    if (isPlainTask() && lastReportedTo().holdings.hasEnded() && !isNamedByEffect(row)) {
+      // Its thread may be serving others by now, who would never hear of the read.
       throw unknownThread();
     }
     if (now.kind() == Kind.UNKNOWN_READER && !isInEffect()) {
@@ -691,6 +696,10 @@ public final class Work {
   static boolean isInEffect() {
     Permit permit = Permit.current();
     return permit != null && !(permit instanceof UnitOfWork);
+  }
+
+  private static boolean isNamedByEffect(List<Ticket> row) {
+    return isInEffect() && Tickets.withCurrent(List.of()).containsAll(row);
   }
 
   /** Checks the tickets, and notes a missing lease. */

@@ -100,6 +100,7 @@ class ProgramsIT {
             Programs.class,
             List.of(
                 broker.setting(),
+                "--fenceline.web.direct=false",
                 "--tickets.partner=" + TICKETS.get("partner"),
                 "--tickets.bob=" + TICKETS.get("bob"),
                 "--spring.kafka.consumer.group-id=programs",
@@ -134,6 +135,14 @@ class ProgramsIT {
     faults.sort((a, b) -> a.length() - b.length());
     assertThat(faults.stream().limit(25)).as("the shortest of %d faults", faults.size()).isEmpty();
     assertThat(outputs.size()).as("outputs").isGreaterThan(count / 2);
+  }
+
+  @Test
+  void aServiceThatIsNotDirectGivesNoLongResponseThoughNothingShowsAProxy() throws Exception {
+    site.postgres.execute(
+        "INSERT INTO page VALUES ('long', repeat('x', 2000000), '{" + TICKETS.get("lab") + "}')");
+    String path = "/run?program=" + URLEncoder.encode("read long [ ]", UTF_8);
+    assertThat(app.post(path, TICKETS.get("reader")).statusCode()).isEqualTo(421);
   }
 
   /** The output is named OUT, and each row has the clinic's ticket before it is changed. */

@@ -574,6 +574,13 @@ class WardIT {
   }
 
   @Test
+  void aThreadThatOutlivesItsRequestMayNotReadForIt() throws Exception {
+    Patient ann = person();
+    site.app(Boot.BOOT4).post("/read-after-end?id=" + ann.id(), ann.ticket());
+    site.app(Boot.BOOT4).awaitSaid("told " + ann.id());
+  }
+
+  @Test
   void aStageOfTwoTypesGainsNoTicketFromTheWorkThatSetsItOff() throws Exception {
     App app = site.app(Boot.BOOT4);
     Patient bob = site.patient();

@@ -110,6 +110,23 @@ class Results {
     return job.get();
   }
 
+  /** The thread goes on trying until the request has ended. */
+  @PostMapping("/read-after-end")
+  void readAfterEnd(String id) {
+    Runnable reader =
+        () -> {
+          try {
+            for (int left = 3_000; left > 0; left--) {
+              var unused = nameOf(id);
+              LockSupport.parkNanos(10_000_000);
+            }
+          } catch (RuntimeException refused) {
+            Ward.say((refused.toString().contains("Work.begin") ? "told " : "failed ") + id);
+          }
+        };
+    new Thread(reader).start();
+  }
+
   @PostMapping("/store-joined")
   void storeJoined(String id, String to, boolean isSignal) throws InterruptedException {
     var result = new CompletableFuture<String>();

@@ -48,6 +48,15 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [After a revoke, a notification that no text shows was dropped without an error](unseen-notify-is-dropped-quietly.md)
 - [A grant stayed held once the second cause of its hold had vanished](vanished-second-cause-stays-held.md)
 - [Verify misses a table behind a view](verify-misses-table-behind-view.md)
+- **Open:** [A deletion that no export shows leaves its grant live](deleted-last-consent-stays-live.md)
+- **Open:** [A report of erasure needs the first era](erasure-report-needs-first-era.md)
+- [An export that ran during a replacement revoked the grant](export-under-way-revokes-replaced-grant.md)
+- [The gateway refused three kinds of valid token](gateway-refuses-valid-tokens.md)
+- [A new node raised the alert about apps](new-node-raises-apps-alert.md)
+- [A default nginx was not known as a proxy](newest-nginx-escapes-proxy-limit.md)
+- [`"apps": null` gave a rule every app](null-apps-gives-all-apps.md)
+- [One patient's search revoked another's grant](one-patients-search-revokes-anothers-grant.md)
+- [A recovery forgot an enrolled host that was stopped](recovery-forgets-enrolled-host.md)
 
 ## What was remembered had gone stale, or was forgotten
 
@@ -95,6 +104,8 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [Deleting an LDAP user while the directory is down revokes their former patient](user-deletion-in-outage-revokes-old-patient.md)
 - [Queued tasks overwrote the rows of their partition's new owner](waiting-task-overwrites-new-owners-row.md)
 - [A withdrawn node is sent the log after a restart](withdrawn-node-gets-log.md)
+- [A vanished Consent kept its later end](vanished-consent-keeps-its-end.md)
+- [A deleted Consent kept a withdrawn grant live](withdrawal-beside-vanished-consent-is-silent.md)
 
 ## A name was taken for the thing
 
@@ -132,6 +143,11 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A shared cache gave Ann's letter to a request for Bob's](valkey-cache-mixes-up-keys.md)
 - [A withdrawal ignored its app's other name](withdrawal-silent-on-apps-other-name.md)
 - [A consumer of the wrong cluster marked jobs as run](wrong-clusters-consumer-vouches-for-jobs.md)
+- [A corrected name went on linking two apps](corrected-app-name-revokes-other-app.md)
+- [A new store under a retired name was overdue at once](new-store-under-old-name-is-overdue.md)
+- [A recovery judged a host by a former credential](recovery-judges-host-by-former-credential.md)
+- [A second name for an issuer shadowed the first](second-issuer-shadows-the-first.md)
+- [A tenant's table was not swept, and was stated erased](spring-states-unswept-tenant-erased.md)
 
 ## An outside system behaved otherwise than assumed
 
@@ -190,6 +206,17 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [`TMOUT` killed valid children](tmout-kills-valid-child.md)
 - [An upsert copied the value that it replaced, without its tickets](upsert-copies-old-value-without-its-tickets.md)
 - [A WebSocket lost its upgrade](websocket-handshake-is-broken.md)
+- [The chart's agents never started under GKE's rule](agents-never-start-on-gke.md)
+- [An issuer that signs with Ed25519 was trusted, and all its tokens were refused](eddsa-issuer-is-trusted-and-refused.md)
+- [A broker's limit on timestamps blocked a partition](end-marker-blocks-partition.md)
+- [A half-detached partition was stated erased](half-detached-partition-is-stated-erased.md)
+- [The manual's Helm step reset the image and the storage class](helm-step-resets-image-and-storage.md)
+- [`login` printed no address](login-prints-no-address.md)
+- [The long form of a token's type was refused](long-form-of-token-type-is-refused.md)
+- [A new key without a new id was refused](new-key-without-new-kid-is-refused.md)
+- **Open:** [A push dials only its receiver's first address](push-never-tries-second-address.md)
+- [A list that the console saved twice did not verify](second-save-is-renamed.md)
+- [A Valkey failover was not taken for a restore](valkey-failover-is-not-noticed.md)
 
 ## A clock was trusted
 
@@ -224,6 +251,24 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A step that equalled a boot clock's drift was believed](step-that-matches-drift-is-believed.md)
 - [Two doubts of the clocks shorten a withdrawal's day](two-doubts-shorten-withdrawals-day.md)
 - [An uneven step of the clocks was added again every 5 s](uneven-clock-step-grows-without-end.md)
+- [A step of the clock froze an issuer's keys](clock-step-freezes-issuers-keys.md)
+- [A token outlived its end after all clocks were mended](expired-token-works-after-clocks-are-mended.md)
+- [One slow node revived an expired token](expired-token-works-again.md)
+- [An exporter's fast clock made an old export pass for a new one](fast-exporter-revokes-replaced-grant.md)
+- [One fast host made a newer denial pass for an older one](fast-host-clock-drops-denial.md)
+- [One fast host hid a retired store from a signed report](fast-host-clock-hides-retired-store.md)
+- **Open:** [One fast host makes a store overdue late](fast-host-clock-puts-erasure-off.md)
+- **Open:** [One fast host makes the loader refuse a newer permit](fast-host-clock-refuses-newer-permit.md)
+- [A slow server's No lost to the Yes before it](hapi-slow-clock-drops-denial.md)
+- [A clock that had been mended let a grant outlive its end](mended-clock-lets-grant-outlive-its-end.md)
+- **Open:** [A grant that an earlier release dated early keeps that date](old-grants-keep-an-early-date.md)
+- [One slow node kept an ended grant working](one-slow-clock-keeps-ended-grant.md)
+- [A clock that had been ahead barred every withdrawal](plain-hapi-fast-clock-bars-withdrawal.md)
+- [A renewal got 200 and was dropped while the clocks differed](renewal-is-dropped-while-clocks-differ.md)
+- [A follower that replayed could bring back a doubt](replaying-follower-brings-doubt-back.md)
+- [A search listed a hold from before the grant](search-lists-hold-before-grant.md)
+- [One slow host dated a gap and a hold early](slow-host-clock-dates-gap-early.md)
+- [One slow host made an older denial revoke newer grants](slow-host-clock-revokes-newer-grant.md)
 
 ## Stored bytes were trusted
 
@@ -248,6 +293,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [Rot in old entries stopped a node again and again](rot-in-old-entries-stops-node-for-good.md)
 - [Rot in the last write passes for a torn one](rot-passes-for-torn-write.md)
 - [The second node to catch up was sent empty entries](second-returning-node-gets-empty-entries.md)
+- [A power cut after `recover start` emptied the authority](power-cut-after-recover-start.md)
 
 ## Text was read wrongly
 
@@ -277,6 +323,12 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A replaced row dies with its old grant](replaced-row-dies-with-old-grant.md)
 - [A second header passed for a repeat](second-header-is-taken-for-a-repeat.md)
 - [An upsert fails on some JSON](upsert-fails-on-json-nul.md)
+- [A header's file was sent with its name](header-file-is-sent-with-its-name.md)
+- [A list left dates with the day first unguarded](list-leaves-dates-unguarded.md)
+- [A malformed sign-in flooded the log](malformed-sign-in-floods-the-log.md)
+- [A migration changed a string constant in a view](migration-rewrites-string-constant.md)
+- [Our own list was misread as a bulk file](own-list-is-misread.md)
+- [A file in UTF-16 was refused with no cause](utf-16-file-is-refused-without-cause.md)
 
 ## Someone was trusted too far
 
@@ -293,10 +345,11 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A request's body replaced a row's tickets](request-body-replaces-rows-tickets.md)
 - [A portal's token revokes a whole app](revoke-token-ends-whole-app.md)
 - [A starting agent believed a withdrawn node that answered first](starting-agent-trusts-withdrawn-node.md)
+- [A thief's issuer outlasted the steps after a theft](issuer-outlasts-steps-after-theft.md)
 
 ## Something old or repeated acted as new
 
-- **Open:** [A deleted Consent's grant stayed held after a whole export](deletion-on-incomplete-page-stays-held.md)
+- [A deleted Consent's grant stayed held after a whole export](deletion-on-incomplete-page-stays-held.md)
 - **Open:** [A new consent meets a held withdrawal](new-consent-meets-held-withdrawal.md)
 - **Limit:** [A send whose answer is lost is stored twice](kafka-send-is-stored-twice.md)
 - [An advisory lock is taken twice](advisory-lock-taken-twice.md)
@@ -374,6 +427,11 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A list of scopes that came without its date granted a revoked scope again](undated-write-grants-again.md)
 - [An imported consent that no token had used ended a newer grant](unused-consent-ends-newer-grant.md)
 - [A withdrawal without meta passed in silence](withdrawal-without-meta-passes-silently.md)
+- [A late copy of `issuer trust` brought a removed issuer back](late-trust-brings-removed-issuer-back.md)
+- [A seek to an old offset skipped the jobs of a new topic](listener-skips-jobs-of-remade-topic.md)
+- [An older export gave a withdrawn grant again](older-export-revives-withdrawn-grant.md)
+- [One new app was charged many times](one-new-app-is-charged-many-times.md)
+- [A rebooted host could not be resumed](rebooted-host-cannot-be-resumed.md)
 
 ## Two steps were taken for one
 
@@ -426,6 +484,16 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [Two tokens' readers raced in the stream](two-tokens-race-in-the-stream.md)
 - [An unfinished restore founds an empty cluster](unfinished-restore-founds-empty-cluster.md)
 - [A zip's close threw another job's revoke](zip-close-throws-anothers-revoke.md)
+- [The cursor of the present came with events](cursor-now-comes-with-events.md)
+- [Go's writers waited for each other while they held their permits](go-writers-queue-under-permits.md)
+- [A row that moved between tables was stated erased](moved-row-is-stated-erased.md)
+- [A deleted Consent's ticket came back on another server](plain-hapi-deleted-consents-ticket-returns.md)
+- [A withdrawal that was stored last lost to an earlier save](plain-hapi-stored-withdrawal-stays-live.md)
+- **Open:** [A batch can close a hold and then meet a limit](refused-batch-can-race-a-limit.md)
+- [A batch that was refused had closed holds](refused-batch-closes-holds.md)
+- [A refused `token issue` left a token](refused-token-issue-leaves-a-token.md)
+- [A survivor's history was ahead of its rows](survivors-history-is-ahead.md)
+- [Two changes at once left a removed issuer trusted](two-changes-leave-removed-issuer-trusted.md)
 
 ## A job counted as done, or as failed, too soon
 
@@ -492,6 +560,10 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A withdrawal and its replacement in two commands cost the grant its tickets](split-export-costs-tickets.md)
 - [A deletion with no time revoked a replaced Consent's grant](undated-deletion-revokes-replaced-grant.md)
 - [A withdrawal that cannot be ordered against a grant leaves it live](unordered-withdrawal-leaves-access.md)
+- [A mistyped mapper revoked grants](keycloak-mapper-typo-revokes.md)
+- [An import of a realm revoked every grant](keycloak-realm-import-revokes-all.md)
+- [A day's delay turned a hold into a revoke](late-file-finds-replaced-grant-revoked.md)
+- **Open:** [A replacement that was never loaded costs a held grant its ticket](unseen-replacement-costs-held-ticket.md)
 
 ## A restore or a recovery left a gap that other code ignored
 
@@ -527,6 +599,16 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A corrected export held nothing for a break in the first of two gaps](second-confirm-misses-first-gap.md)
 - [A second recovery refused the hosts' files](second-recovery-refuses-hosts-tables.md)
 - [A short Consent ended a grant that a recovery had confirmed](short-consent-ends-confirmed-grant.md)
+- [A grant's ending left out a recovery's gap](ending-omits-the-gap.md)
+- [An enrolled host was stuck after a restore, with no reason given](enrolled-host-is-stuck-after-restore.md)
+- [Evidence passed over a lift in silence](evidence-passes-over-lift-in-silence.md)
+- **Open:** [A recovery loses the extensions of its gap](recovery-loses-extensions.md)
+- [A recovery revoked a grant that its gap had extended](recovery-revokes-extended-grant.md)
+- **Open:** [A recovery took an epoch back](recovery-takes-epoch-back.md)
+- [A recovery's hold, and a hold that a gap lost, were never closed for a reader](recoverys-hold-is-never-closed.md)
+- [After a restore, a report said that all stores had erased](restore-forgets-store-and-says-all-erased.md)
+- [A bar came back from evidence as a plain hold](restored-bar-is-only-a-hold.md)
+- [A restore dropped a survivor's last settings in silence](survivor-restore-drops-settings-in-silence.md)
 
 ## An earlier release was forgotten
 
@@ -543,6 +625,11 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [The new `protect.sql` took running 0.4.0 components off their tables](upgrade-takes-old-components-off-tables.md)
 - [An upgraded table kept its revoked rows, and nothing said so twice](upgraded-table-is-not-purged.md)
 - [Wrong clocks ended grants early until the fleet was declared upgraded](wrong-clocks-end-grants-before-upgrade.md)
+- **Open:** [Going back by a backup started no node](going-back-starts-no-node.md)
+- **Open:** [A change of an issuer that has no key can come late](keyless-issuer-change-can-come-late.md)
+- [The lead bounced during an upgrade](lead-bounces-during-upgrade.md)
+- [A caller of 0.5.1 never renews a confined token](older-client-never-renews-confined-token.md)
+- [An upgraded node showed a lifted hold as open](upgraded-node-shows-lifted-hold-as-open.md)
 
 ## There was a way round the check
 
@@ -587,6 +674,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A unit of work's write reached a child that no revoke ends](unit-writes-to-outside-child.md)
 - [A record with no value carried data in its headers unchecked](valueless-record-leaks-headers.md)
 - [A zip entry's channel was not followed](zip-channel-lands-after-receipt.md)
+- [A lift undid an end date](lift-undoes-end-date.md)
 
 ## Bytes outlived their permit
 
@@ -623,10 +711,12 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A tee hides the file beneath a buffer](tee-to-stdout-hides-file.md)
 - [An XML writer sent a revoked patient's attributes with the next patient](xml-attributes-leave-with-next-patient.md)
 - [A zip entry's comment reached the file after its receipt](zip-comment-lands-after-receipt.md)
+- [The manual's settings for nginx delivered after the receipt](manuals-nginx-delivers-after-receipt.md)
+- **Open:** [A spare copy does not check its topic's timestamp rule](spare-copy-skips-timestamp-rule.md)
 
 ## Tickets did not follow the data
 
-- **Open:** [A request did not hear of its task's task](nested-task-is-lost-to-its-request.md)
+- [A request did not hear of its task's task](nested-task-is-lost-to-its-request.md)
 - **Open:** [A refused task's future never completed behind a wrapping executor](wrapped-future-never-completes.md)
 - **Open:** [A task that a library wraps had no permit](wrapped-task-is-refused.md)
 - [A task from `Executors.callable` had no permit](adapted-task-is-refused.md)
@@ -695,6 +785,16 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A shared cache stored an encrypted field that could never be opened](valkey-cache-breaks-encrypted-entity.md)
 - [A task on the scheduler for virtual threads had no tickets](virtual-scheduler-loses-tickets.md)
 - [Parts of one transaction saved each other's tickets](work-in-transaction-saves-wrong-tickets.md)
+- [A job gained the ticket of a stage that its sender had set off](completers-job-dies-with-other-patient.md)
+- [A future that a task returned lost its completer's tickets](composed-future-loses-completers-tickets.md)
+- **Open:** [A later effect omits the ticket of an earlier one's data](later-effect-omits-earlier-ticket.md)
+- [A task did not hear of what its own task had read](outer-task-misses-inner-tasks-read.md)
+- [A response outlived what the stage of its task had read](response-outlives-stage-of-its-task.md)
+- **Open:** [Open in part: the result of another work's task has no tickets](shared-task-result-loses-its-tickets.md)
+- [A stage filled a cache without its own work's tickets](stage-caches-without-its-tickets.md)
+- [A stage tied a row to its reader](stage-ties-row-to-its-reader.md)
+- [A plain task's row lacked the ticket of an earlier effect](task-drops-ticket-of-earlier-effect.md)
+- [A write outlived the ticket of an earlier effect](write-outlives-earlier-effect.md)
 
 ## One patient's refusal damaged what others shared
 
@@ -744,6 +844,10 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A takeover during a broker's restart skips the copies](takeover-in-broker-restart-skips-copies.md)
 - [A TLS socket's close hid dropped bytes](tls-close-hides-drop.md)
 - [A unit's refused write left no trace](unit-refusal-leaves-no-trace.md)
+- [Another cluster's pool passed for withdrawn](foreign-pools-id-passes-for-withdrawn.md)
+- [A refused `COPY` had already deleted its rows](refused-copy-deletes-its-rows.md)
+- [`keyring retire` at another cluster passed for done](retire-at-other-cluster-passes-for-done.md)
+- [The transmitter started with another certificate's key](transmitter-starts-with-wrong-key.md)
 
 ## A wait had no limit, or watched the wrong thing
 
@@ -792,12 +896,21 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A leader that cannot be dialled keeps the lead](unreachable-leader-keeps-the-lead.md)
 - [A long transaction made protect.sql hold up all other statements](upgrade-holds-up-statements.md)
 - [The upgrade deadlocks with readers](upgrade-stalls-python.md)
+- [An agent stayed on a node that was cut off](agent-stays-on-cut-off-node.md)
+- [Dead ends stopped all work while the time was in doubt](dead-ends-in-doubt-stop-all-work.md)
+- [A host half a second away got no lease](host-half-a-second-behind-gets-no-lease.md)
+- [Paused feeders cost far hosts their leases](paused-feeders-cost-far-hosts-their-leases.md)
+- **Open:** [A plain write can outlast its note](plain-write-outlasts-its-note.md)
+- [The ends of a revoked app stopped all work](revoked-apps-ends-stop-all-work.md)
+- [A slow host hid the others, even once it was set aside](set-aside-host-still-delays-receipts.md)
+- [A closing guard withheld a short job's only line](short-jobs-line-is-withheld.md)
+- [Slow feeders cost every lease](slow-feeders-cost-every-lease.md)
 
 ## A resource had no limit, or no shares
 
 - **Open:** [Apps are never freed](apps-are-never-freed.md)
 - **Open:** [Busy callers slow the others down](busy-callers-slow-others.md)
-- **Open:** [A storm holds up new grants](storm-holds-up-new-grants.md)
+- [A storm holds up new grants](storm-holds-up-new-grants.md)
 - **Open:** [A start of the whole log stalls](cold-start-stalls.md), as `unexplained-stalls`
 - **Open:** [A host whose feeders fail can lose its lease before it dials the log](feeders-faults-cost-leases.md)
 - **Open:** [Heavy requests and very large fleets cost leases](heavy-load-costs-leases.md)
@@ -845,6 +958,14 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A node makes two bundles at once](two-bundles-at-once.md)
 - [A shared cache failed if its key was an entity](valkey-cache-fails-on-entity-key.md)
 - [Withdrawals fill the settings for good](withdrawals-fill-up.md)
+- [A confined token used up a patient's holds](confined-token-uses-up-a-patients-holds.md)
+- **Open:** [One client trails the peak at long delays](grants-trail-at-long-delays.md)
+- [Lifting many holds stopped the log](lifting-holds-stops-the-log.md)
+- [Listing holds unseated the leader](listing-holds-unseats-the-leader.md)
+- **Open:** [A new leader renews a token's allowance of apps](new-leader-renews-the-apps-quota.md)
+- [Nothing warned when the inodes ran out](no-warning-when-inodes-run-out.md)
+- [One reader of the stream killed the log](one-reader-of-stream-kills-the-log.md)
+- **Open:** [A history of wide positions is slow to read](wide-history-reads-slowly.md)
 
 ## An answer said more, or less, than was known
 
@@ -896,6 +1017,18 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [The manual had a reader of the stream delete a newer grant's data](stream-epoch-ends-newer-grant.md)
 - [A console that could not confirm its token kept showing a receipt](unconfirmed-console-keeps-receipt.md)
 - [`verify --rows` called revoked grants not revoked](verify-rows-misses-app-revoke.md)
+- [A confined token's search named another app's worker](confined-search-names-other-apps-worker.md)
+- [The console acted twice, and said too little](console-acts-twice.md)
+- [`login` hid the issuer's reason](login-hides-issuers-reason.md)
+- [A receiver of a misspelt app passed for told](misspelt-app-passes-for-told.md)
+- [An election ended alerts whose cause went on](new-leader-silences-alerts.md)
+- [One revoke's report passed for that of all revokes](one-revokes-report-passes-for-all.md)
+- [A stock receiver's cursor passed events that it never got](only-revokes-party-misses-old-revokes.md)
+- **Open:** [Revokes that the Java client gives up on raise no alert of their own](refused-revokes-raise-no-alert.md)
+- [A report said erased beside a later admission](report-says-erased-beside-kept-rows.md)
+- [The log held grants for a doubt that its status did not show](status-hides-doubt.md)
+- [`time confirm` revoked more than it said](time-confirm-revokes-more-than-it-says.md)
+- [The verifiers passed an incomplete case](verifiers-pass-incomplete-case.md)
 
 ## A rule was in one place, and not in its sibling
 
@@ -928,6 +1061,12 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [`verify` of several files dropped its warnings](verify-of-many-drops-warnings.md)
 - [A witnessed bundle did not verify once a store was declared](witnessed-bundle-fails-beside-a-store.md)
 - [`RandomAccessFile.writeBytes` ignored an abort](write-bytes-ignores-abort.md)
+- [Full disks kept a file from bringing an end forward](full-disks-stop-ends-in-grant-file.md)
+- [An app's party was sent the id of a patient who never granted it anything](party-is-sent-a-strangers-id.md)
+- [The recovered grants were read with no line in the log](recovered-grants-are-read-unlogged.md)
+- [A restore locked the directory out of a running log](restore-locks-out-of-running-cluster.md)
+- [A person who was signed out finished a revoke](signed-out-person-finishes-a-revoke.md)
+- [A withdrawn token confirmed the time](withdrawn-token-confirms-the-time.md)
 
 ## A fix or a rule reached too far
 
@@ -969,6 +1108,15 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [The revoke of another token's hold missed live grants](withheld-hold-revoke-exits-zero.md)
 - [An insert was refused for another table's trigger](word-in-insert-is-taken-for-table.md)
 - [A stored zip entry that is put back displaces a valid one](zip-put-back-overwrites-entry.md)
+- [A confined token could not grant from a file](confined-token-cannot-grant-from-file.md)
+- [A fix let a grant that was dated in doubt escape a refused denial](fast-node-clock-lets-denied-grant-work.md)
+- [Another tenant's export revoked a replaced grant](other-tenants-export-revokes-replaced-grant.md)
+- [A host that was set aside could not be drained, and passed for a stranger](set-aside-host-cannot-be-drained.md)
+- [A fix let an old denial hold a newer grant](slow-host-clock-holds-newer-grant.md)
+- [A storm held up another token's grants](storm-holds-up-other-tokens-grants.md)
+- [A fix let a trickle of ends stop all leases](trickle-of-ends-stops-all-leases.md)
+- **Open:** [Open in part: a worker's jobs came under its starter's later reads](worker-dies-with-its-starters-later-read.md)
+- **Open:** [Open in part: a worker reads for the request that started it](worker-reads-for-its-starter.md)
 
 ## The test was wrong
 

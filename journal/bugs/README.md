@@ -1,44 +1,47 @@
 # The bugs, by cause
 
-This folder has 934 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 1,084 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
 has checked them, and many bugs would fit two kinds, so the counts are rough.
 
-An entry is *open* if all or part of it is among the [known issues](../../README.md#known-issues) of release 0.6.0, as 55
+An entry is *open* if all or part of it is among the [known issues](../../README.md#known-issues), as 75
 are. Another 11 are *limits* that the manual states. The others are closed. Entries are seldom updated, so where one
 calls itself open or fixed, the index is the later word. These known issues have no entry of their own:
 `tests-fail-now-and-then`.
 
+The folder `scripts` has the testers' own scripts, as they wrote them. Run one from a built checkout's root, with `PORT` set.
+It exits with 1 while its bug is there, and `CONTROL=1` leaves the trigger out.
+
 | Kind of mistake | Entries | Open |
 | --- | --- | --- |
-| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 78 | 2 |
-| [Tickets did not follow the data](#tickets-did-not-follow-the-data) | 69 | 3 |
-| [An outside system behaved otherwise than assumed](#an-outside-system-behaved-otherwise-than-assumed) | 55 | 1 |
-| [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 49 | 8 |
-| [Two steps were taken for one](#two-steps-were-taken-for-one) | 49 | 2 |
-| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 48 | 1 |
+| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 83 | 1 |
+| [Tickets did not follow the data](#tickets-did-not-follow-the-data) | 79 | 4 |
+| [An outside system behaved otherwise than assumed](#an-outside-system-behaved-otherwise-than-assumed) | 66 | 2 |
+| [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 58 | 11 |
+| [Two steps were taken for one](#two-steps-were-taken-for-one) | 59 | 3 |
+| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 60 | 2 |
 | [A job counted as done, or as failed, too soon](#a-job-counted-as-done-or-as-failed-too-soon) | 45 | 1 |
-| [A wait had no limit, or watched the wrong thing](#a-wait-had-no-limit-or-watched-the-wrong-thing) | 45 | 0 |
-| [What was remembered had gone stale, or was forgotten](#what-was-remembered-had-gone-stale-or-was-forgotten) | 44 | 1 |
-| [Not known was taken for none](#not-known-was-taken-for-none) | 43 | 1 |
-| [There was a way round the check](#there-was-a-way-round-the-check) | 41 | 1 |
-| [A fix or a rule reached too far](#a-fix-or-a-rule-reached-too-far) | 38 | 1 |
-| [A name was taken for the thing](#a-name-was-taken-for-the-thing) | 34 | 0 |
-| [Bytes outlived their permit](#bytes-outlived-their-permit) | 33 | 6 |
-| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 32 | 5 |
-| [A clock was trusted](#a-clock-was-trusted) | 31 | 1 |
-| [A failure passed for success](#a-failure-passed-for-success) | 29 | 0 |
-| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 29 | 0 |
-| [Text was read wrongly](#text-was-read-wrongly) | 26 | 0 |
+| [A wait had no limit, or watched the wrong thing](#a-wait-had-no-limit-or-watched-the-wrong-thing) | 54 | 1 |
+| [What was remembered had gone stale, or was forgotten](#what-was-remembered-had-gone-stale-or-was-forgotten) | 46 | 1 |
+| [Not known was taken for none](#not-known-was-taken-for-none) | 52 | 3 |
+| [There was a way round the check](#there-was-a-way-round-the-check) | 42 | 1 |
+| [A fix or a rule reached too far](#a-fix-or-a-rule-reached-too-far) | 47 | 3 |
+| [A name was taken for the thing](#a-name-was-taken-for-the-thing) | 39 | 0 |
+| [Bytes outlived their permit](#bytes-outlived-their-permit) | 35 | 7 |
+| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 42 | 7 |
+| [A clock was trusted](#a-clock-was-trusted) | 49 | 4 |
+| [A failure passed for success](#a-failure-passed-for-success) | 34 | 0 |
+| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 35 | 0 |
+| [Text was read wrongly](#text-was-read-wrongly) | 32 | 0 |
 | [The design has a price](#the-design-has-a-price) | 26 | 18 |
-| [Stored bytes were trusted](#stored-bytes-were-trusted) | 21 | 0 |
-| [A doubt led to a step that cannot be undone](#a-doubt-led-to-a-step-that-cannot-be-undone) | 15 | 0 |
+| [Stored bytes were trusted](#stored-bytes-were-trusted) | 22 | 0 |
+| [A doubt led to a step that cannot be undone](#a-doubt-led-to-a-step-that-cannot-be-undone) | 19 | 1 |
 | [The test was wrong](#the-test-was-wrong) | 15 | 1 |
-| [Someone was trusted too far](#someone-was-trusted-too-far) | 13 | 0 |
+| [Someone was trusted too far](#someone-was-trusted-too-far) | 14 | 0 |
 | [One patient's refusal damaged what others shared](#one-patients-refusal-damaged-what-others-shared) | 13 | 0 |
-| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 13 | 2 |
+| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 18 | 4 |
 
 ## What the code believed
 
@@ -51,7 +54,7 @@ not a single pool.
 - [A census in `@PostConstruct` counts nothing](early-census-counts-nothing.md)
 - [A census took a router for a pool](census-takes-router-for-pool.md)
 - [A broker that was cut off from its controller hid spare copies](cut-off-broker-hides-spare-copies.md)
-- [All 43](INDEX.md#not-known-was-taken-for-none)
+- [All 52](INDEX.md#not-known-was-taken-for-none)
 
 ### What was remembered had gone stale, or was forgotten
 
@@ -62,7 +65,7 @@ store it.
 - [A listener that was cut off from its broker overwrote newer rows](cut-off-listener-overwrites-newer-rows.md)
 - [A Keycloak node that was cut off acted on a user's former patient](split-keycloak-acts-on-old-patient.md)
 - [A receipt left out open work that its host had reported](receipt-forgets-reported-open-work.md)
-- [All 44](INDEX.md#what-was-remembered-had-gone-stale-or-was-forgotten)
+- [All 46](INDEX.md#what-was-remembered-had-gone-stale-or-was-forgotten)
 
 ### A name was taken for the thing
 
@@ -72,7 +75,7 @@ that is never used again, and resolve other names in one place.
 - [A running consumer skipped the first jobs of a topic that was made again](remade-topic-skips-jobs.md)
 - [A survivor's old log undoes a restore](survivors-old-log-undoes-restore.md)
 - [A shared cache gave Ann's letter to a request for Bob's](valkey-cache-mixes-up-keys.md)
-- [All 34](INDEX.md#a-name-was-taken-for-the-thing)
+- [All 39](INDEX.md#a-name-was-taken-for-the-thing)
 
 ### An outside system behaved otherwise than assumed
 
@@ -82,7 +85,7 @@ Read that system's source, and test on the real one with its unusual settings. A
 - [A rewritten batch stores one row](rewritten-batch-loses-rows.md)
 - [A repeated `finish` confirmed an export that the disk had lost](second-finish-confirms-lost-export.md)
 - [The export server answered nothing beside the AWS SDK](export-breaks-beside-aws-sdk.md)
-- [All 55](INDEX.md#an-outside-system-behaved-otherwise-than-assumed)
+- [All 66](INDEX.md#an-outside-system-behaved-otherwise-than-assumed)
 
 ### A clock was trusted
 
@@ -93,7 +96,7 @@ a step needed another for its exception. That ended only when the log's time cam
 - [One fast clock revoked the grants of held withdrawals](one-fast-clock-revokes-held-grants.md)
 - [Restarts after a jump of the clocks revoked grants early](restarts-after-clock-jump-revoke-early.md)
 - [An uneven step of the clocks was added again every 5 s](uneven-clock-step-grows-without-end.md)
-- [All 29](INDEX.md#a-clock-was-trusted)
+- [All 49](INDEX.md#a-clock-was-trusted)
 
 ### Stored bytes were trusted
 
@@ -103,7 +106,7 @@ the data is born, and check it before each copy. Count copies that have been rea
 - [The second node to catch up was sent empty entries](second-returning-node-gets-empty-entries.md)
 - [One changed bit spreads to the other nodes](one-bad-byte-stops-the-log.md)
 - [A change of backup storage kept a rotten copy](backup-keeps-rotten-copy.md)
-- [All 21](INDEX.md#stored-bytes-were-trusted)
+- [All 22](INDEX.md#stored-bytes-were-trusted)
 
 ### Text was read wrongly
 
@@ -113,7 +116,7 @@ strictly, use no locale, and refuse what is ambiguous. Ask the server what SQL d
 - [A change of locale sets sound data aside](locale-change-discards-log.md)
 - [A comment or a quote hid a call that no rollback undoes](comment-hides-lasting-call.md)
 - [A null part widened a revoke in Java](java-null-part-widens-revoke.md)
-- [All 26](INDEX.md#text-was-read-wrongly)
+- [All 32](INDEX.md#text-was-read-wrongly)
 
 ### Someone was trusted too far
 
@@ -123,7 +126,7 @@ and role, write down what its thief can do, and test that list.
 - [The cluster's key alone could forge a proof](cluster-key-forges-proofs.md)
 - [One node could leave a revoke out of a bundle](one-node-can-shorten-a-bundle.md)
 - [A token for audits got working tickets](audit-token-gets-tickets.md)
-- [All 13](INDEX.md#someone-was-trusted-too-far)
+- [All 14](INDEX.md#someone-was-trusted-too-far)
 
 ## Order and time
 
@@ -136,7 +139,7 @@ belongs to one token, or that expires, does not make a whole file safe to repeat
 - [A late copy of a grant call undoes a later call](finished-grant-call-moves-end-again.md)
 - [A late copy of a grant closed a newer hold](late-grant-closes-newer-hold.md)
 - [A bulk revoke that was run again ended newer consents](finished-file-revokes-again.md)
-- [All 77](INDEX.md#something-old-or-repeated-acted-as-new)
+- [All 83](INDEX.md#something-old-or-repeated-acted-as-new)
 
 ### Two steps were taken for one
 
@@ -147,7 +150,7 @@ let any survivor finish it, as [HAPI's outbox](../hapi-outbox.md) does.
 - [`revoke --evidence` ended grants that were given while it ran](evidence-ends-new-grants.md)
 - [A Consent that HAPI had committed got no grant](stored-consent-lacks-grant.md)
 - [A killed command left an empty configuration file](interrupted-command-empties-config.md)
-- [All 48](INDEX.md#two-steps-were-taken-for-one)
+- [All 59](INDEX.md#two-steps-were-taken-for-one)
 
 ### A job counted as done, or as failed, too soon
 
@@ -168,7 +171,7 @@ Add a state that is safe both ways. [Holds](../doubts-become-holds.md) ended mos
 - [A wrong LDAP filter revoked grants for good](keycloak-wrong-filter-revokes.md)
 - [A part of an export revoked at once](part-of-export-passes-for-whole.md)
 - [A withdrawal that cannot be ordered against a grant leaves it live](unordered-withdrawal-leaves-access.md)
-- [All 15](INDEX.md#a-doubt-led-to-a-step-that-cannot-be-undone)
+- [All 19](INDEX.md#a-doubt-led-to-a-step-that-cannot-be-undone)
 
 ### A restore or a recovery left a gap that other code ignored
 
@@ -178,7 +181,7 @@ needs a test after a restore, after a recovery and after both. Make the gap a fa
 - [Consents gave a breached app its grants back after a restore](restore-brings-grants-back.md)
 - [A recovery after a restore revoked valid grants](recovery-after-restore-revokes-valid-grants.md)
 - [A corrected export held nothing for a break in the first of two gaps](second-confirm-misses-first-gap.md)
-- [All 32](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
+- [All 42](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
 
 ### An earlier release was forgotten
 
@@ -188,7 +191,7 @@ release's own programs. An imitation of them has only what the author remembers.
 - [The new `protect.sql` took running 0.4.0 components off their tables](upgrade-takes-old-components-off-tables.md)
 - [Entries of an older leader were applied in a new way](old-entries-replay-differently.md)
 - [A revoke file from 0.4.0 acted again after the upgrade](upgrade-repeats-bulk-revoke.md)
-- [All 12](INDEX.md#an-earlier-release-was-forgotten)
+- [All 18](INDEX.md#an-earlier-release-was-forgotten)
 
 ## The guard's reach
 
@@ -201,7 +204,7 @@ Refuse by default at the lowest layer, as [the write gate](../write-gate.md) and
 - [A mapped file takes writes at any time](mapped-write-passes.md)
 - [MyBatis's cache served revoked rows](mybatis-cache-serves-revoked.md)
 - [A copy in a table without tickets outlives the revoke](plain-table-copy.md)
-- [All 41](INDEX.md#there-was-a-way-round-the-check)
+- [All 42](INDEX.md#there-was-a-way-round-the-check)
 
 ### Bytes outlived their permit
 
@@ -211,7 +214,7 @@ must last until the bytes can no longer arrive, or else the receiver must hold t
 - [The JDK's `HttpServer` sent a chunk after its receipt](http-server-sends-after-receipt.md)
 - [On a plain connection, a commit lands after the receipt](plain-commit-lands-late.md)
 - [Confirmed bytes were dropped from a closed socket](socket-bytes-dropped-at-exit.md)
-- [All 33](INDEX.md#bytes-outlived-their-permit)
+- [All 35](INDEX.md#bytes-outlived-their-permit)
 
 ### Tickets did not follow the data
 
@@ -222,7 +225,7 @@ in [exactly one work](../one-work.md), and otherwise make the code say.
 - [A value that was taken from a future had no tickets](joined-future-loses-tickets.md)
 - [One patient's revoke deleted the rows of 49 others](bulk-update-ties-rows-to-one-patient.md)
 - [A dead letter quoted another patient](dead-letter-quotes-another-patient.md)
-- [All 69](INDEX.md#tickets-did-not-follow-the-data)
+- [All 79](INDEX.md#tickets-did-not-follow-the-data)
 
 ### One patient's refusal damaged what others shared
 
@@ -245,7 +248,7 @@ make a partial result unusable.
 - [Jobs succeeded on a closed channel](closed-channel-confirms-lost-writes.md)
 - [A crashed service's download looked whole](crashed-service-download-looks-whole.md)
 - [A commit that returned had rolled back](commit-of-large-read-rolls-back.md)
-- [All 29](INDEX.md#a-failure-passed-for-success)
+- [All 34](INDEX.md#a-failure-passed-for-success)
 
 ### A wait had no limit, or watched the wrong thing
 
@@ -256,7 +259,7 @@ leases.
 - [A hung archive mount holds up revokes, and is not reported](hung-archive-stops-revoke-replies.md)
 - [One lost DNS packet costs a host its lease](lost-dns-answer-costs-lease.md)
 - [A leader that is blocked in a read keeps the lead](stalled-disk-keeps-the-lead.md)
-- [All 45](INDEX.md#a-wait-had-no-limit-or-watched-the-wrong-thing)
+- [All 54](INDEX.md#a-wait-had-no-limit-or-watched-the-wrong-thing)
 
 ### A resource had no limit, or no shares
 
@@ -266,7 +269,7 @@ and the sum as well as each part. Give [each caller a share](../callers-shares.m
 - [Long scopes that ended together stopped every node](long-scopes-ending-together-kill-every-node.md)
 - [Loads within the stated limits ended the sidecar](load-within-limits-ends-sidecar.md)
 - [One busy revoker shut out everyone's grants](one-revoker-shuts-out-all-grants.md)
-- [All 49](INDEX.md#a-resource-had-no-limit-or-no-shares)
+- [All 58](INDEX.md#a-resource-had-no-limit-or-no-shares)
 
 ### An answer said more, or less, than was known
 
@@ -276,7 +279,7 @@ A receipt, the console, the status or the manual worded a fact too strongly, or 
 - [A receipt said that nobody exported data while an observing component did](observing-receipt-says-stopped.md)
 - [A lifted hold's receipt said that work had stopped](lifted-hold-says-work-stopped.md)
 - [The console called a running case complete](running-case-looks-complete.md)
-- [All 48](INDEX.md#an-answer-said-more-or-less-than-was-known)
+- [All 60](INDEX.md#an-answer-said-more-or-less-than-was-known)
 
 ## How the work was done
 
@@ -288,7 +291,7 @@ every other caller that has the same need.
 - [A revoke under an older hold split the nodes' ledgers](revoke-under-older-hold-splits-ledgers.md)
 - [`recover confirm` freed a grant that its export denied](confirm-frees-denied-grant.md)
 - [`RandomAccessFile.writeBytes` ignored an abort](write-bytes-ignores-abort.md)
-- [All 29](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
+- [All 35](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
 
 ### A fix or a rule reached too far
 
@@ -298,7 +301,7 @@ valid work that is nearest to the bug. Have someone else attack it.
 - [A hold on one app made HAPI drop a patient's No to the others](hapi-opt-out-fails-for-held-app.md)
 - [A repeated query read another tenant's table](repeated-read-answers-from-other-tenant.md)
 - [A service with a routing data source no longer started](valid-wiring-no-longer-starts.md)
-- [All 38](INDEX.md#a-fix-or-a-rule-reached-too-far)
+- [All 47](INDEX.md#a-fix-or-a-rule-reached-too-far)
 
 ### The test was wrong
 

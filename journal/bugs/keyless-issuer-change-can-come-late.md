@@ -1,4 +1,4 @@
-# Open: a change of an issuer that has no key can come late
+# A trust of an issuer that had no key could come late
 
 ## Who found it
 
@@ -6,7 +6,7 @@ A fixer, a model, while [giving that call a key](late-trust-brings-removed-issue
 
 ## How it showed
 
-It was not run. It is that bug, for a caller that sends no key.
+The command of 0.6.0 sends no key. A late copy of its `issuer trust` brought a removed issuer back, or its former rules.
 
 ## Cause
 
@@ -14,12 +14,22 @@ Without a key, a late copy is the same request as a new one.
 
 ## Fix
 
-None. Requiring a key would break the command of 0.6.0 and any program that follows its manual.
+The caller's name and the body stand for the key, so the log applies only the first copy. A repeat gets 200 if the issuer
+still is as it asks, and otherwise 409 with the remedy. A restore or a new token key ends every trust, so each begins
+those keys anew.
+
+| Option | Why not |
+| --- | --- |
+| Require a key | It breaks every trust by the command of 0.6.0, and only a repeat is in doubt. |
+| Refuse any change without a key | The same, for every change of rules. |
+| Answer a repeat with 200, as under a key | An administrator who trusts a removed issuer again would be told that it was done. |
+| Treat a removal in the same way | A second removal of a name would be refused just when someone must be locked out. |
 
 ## Test
 
-None.
+`WritesTest.aLateCopyOfATrustThatHasNoKeyUndoesNoLaterChange`, which fails without the fix.
 
 ## Cost, and what is left
 
-Upgrade the command, and send an `Idempotency-Key`.
+Going back to an earlier body needs a key. A removal without a key acts whenever it arrives, as a revoke does. It only
+takes access away, and trusting the issuer again mends that.

@@ -25,5 +25,5 @@ its key. See [the note on authorising writes](../authorising-writes.md).
 
 ## Cost, and what is left
 
-A call that changes nothing costs an entry. A caller that sends no key, as the command of 0.6.0 does, is as exposed as
-before.
+A call that changes nothing costs an entry. A caller that sends no key, as the command of 0.6.0 does, needed
+[a further fix](keyless-issuer-change-can-come-late.md).

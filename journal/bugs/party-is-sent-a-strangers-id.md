@@ -27,7 +27,7 @@ event. After a restore or a recovery the log may have lost a true grant, so it g
 
 ## What is left
 
-A token that is confined to the app can still read that receipt, which is signed and has her id. A transmitter of 0.6.0
+A confined token's reading of the receipt was [closed later](confined-token-reads-strangers-receipt.md). A transmitter of 0.6.0
 with an unconfined token, or any transmitter beside a node of 0.6.0, still sends the event.
 
 ## Test

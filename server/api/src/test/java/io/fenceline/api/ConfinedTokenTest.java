@@ -235,6 +235,43 @@ class ConfinedTokenTest extends OnThreeNodes {
   }
 
   @Test
+  void itIsNeverShownAPatientWhoGrantedItsAppNothing() throws IOException {
+    Http vendor = http.as(issue("maker", "steps").text());
+    String stranger = "'patient':'secret-stranger','app':'steps'";
+    long refusal = id(http.post("/v1/revokes?wait=9s&case=c", "{" + stranger + "}"));
+    long held = hold(http, stranger);
+    long lift = id(http.post("/v1/holds/lift?wait=9s", "{'hold':" + held + "}"));
+    long doubt =
+        id(
+            http.post(
+                "/v1/holds?wait=9s",
+                "{" + stranger + ",'scope':'labs','case':'(in doubt)','reason':'r'}"));
+    Http.Response ownLift = vendor.post("/v1/holds/lift?wait=9s", "{'hold':" + doubt + "}");
+    http.post("/v1/grants", "{'patient':'ida','app':'steps','scope':'labs'}");
+    long ofItsPatient = id(http.post("/v1/revokes?wait=9s", "{'patient':'ida','app':'steps'}"));
+    long own = id(vendor.post("/v1/revokes?wait=9s", "{'patient':'jo','app':'steps'}"));
+
+    assertThat(ownLift.status()).isEqualTo(200);
+    assertThat(ownLift.raw().body()).doesNotContain("secret");
+    for (String format : List.of("compact", "full", "text", "html")) {
+      for (long id : List.of(refusal, held, lift, doubt)) {
+        assertRefused(vendor.get("/v1/receipts/" + id + "?format=" + format));
+      }
+      assertThat(vendor.get("/v1/receipts/" + id(ownLift) + "?format=" + format).raw().body())
+          .doesNotContain("secret");
+    }
+    assertRefused(vendor.post("/v1/affected", "{'receipt':" + refusal + "}"));
+    assertThat(vendor.post("/v1/affected", "{'receipt':" + id(ownLift) + "}").raw().body())
+        .doesNotContain("secret");
+    String search = "{'app':'steps','include':'holds'}";
+    assertThat(vendor.post("/v1/searches", search).json().get("receipts"))
+        .map(receipt -> receipt.get("id").asLong())
+        .containsExactly(ofItsPatient, own);
+    assertThat(vendor.get("/v1/receipts/" + ofItsPatient).raw().body()).contains("ida");
+    assertThat(http.post("/v1/searches", search).json().get("receipts")).hasSize(7);
+  }
+
+  @Test
   void itCannotLiftWhatAnOperatorPutOnItsApp() throws IOException {
     Http breached = http.as(issue("vendor", "diary").text());
     long bar = id(http.post("/v1/bars", "{'app':'diary','case':'c','reason':'r'}"));

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Tries every write of the OpenAPI document from one table: with a token that has just ended, as a
@@ -357,6 +358,33 @@ class WritesTest {
     send(admin, write.call(), name);
 
     assertThat(state()).isEqualTo(after);
+  }
+
+  /** As the command of release 0.6.0 sends it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE /v1/issuers/NAME",
+        "PUT /v1/issuers/NAME {'url':'URL','audience':'NAME-later','rules':[RULE}]}"
+      })
+  void aLateCopyOfATrustThatHasNoKeyUndoesNoLaterChange(String later) {
+    String trust = "PUT /v1/issuers/NAME {'url':'URL','audience':'NAME-first','rules':[RULE}]}";
+    assertThat(sendWithoutKey(trust).status()).isEqualTo(200);
+    assertThat(sendWithoutKey(trust).status()).as("a retry").isEqualTo(200);
+    assertThat(sendWithoutKey(later).status()).isEqualTo(200);
+    List<Object> after = state();
+
+    Http.Response late = sendWithoutKey(trust);
+    assertThat(state()).isEqualTo(after);
+    assertThat(late.status()).isEqualTo(409);
+    assertThat(late.detail()).containsIgnoringCase(IDEMPOTENCY_KEY);
+    must(trust);
+    assertThat(state()).isNotEqualTo(after);
+  }
+
+  private Http.Response sendWithoutKey(String call) {
+    List<String> parts = parts(filled(call));
+    return admin.send(parts.get(0), parts.get(1), parts.get(2));
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import io.fenceline.api.http.Problems;
 import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.Hold;
 import io.fenceline.history.History;
+import io.fenceline.history.Page;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ConsentRow;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -83,11 +85,36 @@ public record Confinement(Service service, History history, Executor workers) {
     }
   }
 
-  /** Throws a refusal unless the receipt names one of the token's apps. */
+  /** Throws a refusal unless the receipt is the business of one of the token's apps. */
   static void admit(Token token, Receipt receipt) {
-    if (!token.apps().include(receipt.target().app())) {
-      throw token.apps().refuse("and receipt " + receipt.id() + " names none of those");
+    if (!token.apps().include(receipt.target().app())
+        || (namesStranger(token, receipt) && !token.name().equals(receipt.requester()))) {
+      throw token.apps().refuse("and receipt " + receipt.id() + " concerns no grant to those");
     }
+  }
+
+  /**
+   * Whether the token is confined, and the receipt names a patient who had granted its target
+   * nothing. A refusal in advance is one, and must not tell the app that she exists.
+   */
+  static boolean namesStranger(Token token, Receipt receipt) {
+    return token.apps().isConfined() && !receipt.known() && !receipt.target().patient().isEmpty();
+  }
+
+  /**
+   * What a search that names no patient may show. Closing a hold takes only its id, so the token
+   * has not named the patient of such a receipt itself.
+   */
+  static Page withoutStrangers(Token token, Page page) {
+    Predicate<Receipt> namedByIt =
+        one ->
+            token.name().equals(one.requester())
+                && (one.hold() == null || one.hold().closes() == 0);
+    return new Page(
+        page.receipts().stream()
+            .filter(one -> !namesStranger(token, one) || namedByIt.test(one))
+            .toList(),
+        page.next());
   }
 
   /**

@@ -103,7 +103,10 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
    */
   Future<Boolean> maySeeNames(ApiCall call, Receipt receipt) {
     long closed = receipt.hold() == null ? 0 : receipt.hold().closes();
-    if (closed == 0 || call.token().roles().contains(Role.AUDIT)) {
+    boolean audits =
+        call.token().roles().contains(Role.AUDIT)
+            && !Confinement.namesStranger(call.token(), receipt);
+    if (closed == 0 || audits) {
       return Future.succeededFuture(true);
     }
     return compact(call, closed)

@@ -68,9 +68,11 @@ public record LogClient(Service service, Confinement confinement) {
    */
   public static ByteString callKey(ApiCall call, String operation, byte[] body) {
     String key = keyOf(call);
-    if (key.isEmpty()) {
-      return ByteString.EMPTY;
-    }
+    return key.isEmpty() ? ByteString.EMPTY : callKey(call, key, operation, body);
+  }
+
+  /** The same with this key, whichever the call has. */
+  public static ByteString callKey(ApiCall call, String key, String operation, byte[] body) {
     String caller = call.token().name() + '\0' + key + '\0' + operation;
     byte[] hash =
         Hashing.sha256().newHasher().putString(caller, UTF_8).putBytes(body).hash().asBytes();

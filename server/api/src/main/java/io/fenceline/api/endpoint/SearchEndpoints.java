@@ -77,7 +77,8 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
     }
     return receipts
         .upToDate(call)
-        .compose(_ -> call.offload(workers, () -> new Found(receipts.history().search(query))));
+        .compose(_ -> call.offload(workers, () -> receipts.history().search(query)))
+        .map(page -> new Found(Confinement.withoutStrangers(call.token(), page)));
   }
 
   /** A receipt never changes, so only the ledger knows what has become of its hold. */

@@ -2,6 +2,7 @@ package io.fenceline.api.signin;
 
 import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.NOT_DONE;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -69,9 +70,31 @@ public record IssuerEndpoints(LogClient log, TrustedIssuers issuers, Executor wo
           ByteString key = LogClient.callKey(call, "trust " + name, body);
           return confirmed(call)
               .compose(_ -> call.offload(workers, () -> discover(name, read(body))))
-              .compose(found -> change(call, key, name, found));
+              .compose(found ->
+                  key.isEmpty()
+                      ? changeWithoutKey(call, name, body, found)
+                      : change(call, key, name, found));
         })
         .map(_ -> AdminEndpoints.done(call, "trusted the issuer " + name));
+  }
+
+  /**
+   * The body stands for the key, so that a late copy changes nothing. The same call may also be
+   * meant anew, and must not then pass for done.
+   */
+  private Future<Answer> changeWithoutKey(
+      ApiCall call, String name, byte[] body, Registration found) {
+    ByteString key = LogClient.callKey(call, "", issuers.generation() + " trust " + name, body);
+    return change(call, key, name, found)
+        .compose(answer -> log.catchUp(call).map(answer))
+        .map(answer -> {
+          if (answer.getRepeated() && !issuers.isTrustedAs(name, found)) {
+            throw NOT_DONE.because(
+                "nothing was done, since this may be a late copy of a call that a later change has"
+                    + " replaced; send it with an Idempotency-Key, as the command does from release 0.6.1");
+          }
+          return answer;
+        });
   }
 
   private Future<Reply> remove(ApiCall call) {

@@ -148,6 +148,15 @@ public final class TrustedIssuers implements AutoCloseable {
                 .anyMatch(id::equals));
   }
 
+  /** It changes whenever every issuer must be trusted again. */
+  String generation() {
+    return authority + " " + tokenKey;
+  }
+
+  boolean isTrustedAs(String name, Registration registration) {
+    return read(service.settings(), name).jsonUnder(authority).equals(registration.json());
+  }
+
   boolean wasEverTrusted(String name) {
     return service.settings().containsKey(IssuerSetting.PREFIX + name);
   }

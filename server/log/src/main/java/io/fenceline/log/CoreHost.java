@@ -137,7 +137,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   /** As below, for other work of a user's, of so many bytes. */
   boolean offer(Consumer<Core> task, Runnable turnAway, int bytes) {
-    return thread.offerCall(() -> task.accept(core()), turnAway, bytes, false);
+    return thread.offerCall(() -> task.accept(core()), turnAway, bytes, "", false);
   }
 
   /** Has the core's thread serve a user's call. False if too much is waiting. */
@@ -146,6 +146,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
         () -> task.accept(core()),
         turnAway,
         call.getSerializedSize(),
+        call.getToken(),
         Requests.isFed(call.getRequest()));
   }
 

@@ -1,5 +1,7 @@
 package io.fenceline.log;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceline.raft.transport.LendingLoop;
 import io.netty.channel.EventLoop;
 import java.util.OptionalLong;
@@ -15,7 +17,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -67,9 +68,11 @@ final class CoreThread implements Executor, AutoCloseable {
   /** So few calls are soon served, however long a stall has kept them. */
   static final int BACKLOG_CALLS = 128;
 
+  private record Line(String caller, boolean urgent) {}
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> calls = new LinkedBlockingQueue<>();
-  private final AtomicInteger urgentCalls = new AtomicInteger();
+  private final Multiset<Line> waitingCalls = ConcurrentHashMultiset.create();
   private final AtomicLong taskBytes = new AtomicLong();
   private final AtomicLong callBytes = new AtomicLong();
   private final AtomicBoolean callsHaveTurn = new AtomicBoolean();
@@ -177,20 +180,21 @@ final class CoreThread implements Executor, AutoCloseable {
   /**
    * As {@link #offer}, for a caller's request, which other tasks may overtake.
    *
-   * @param turnAway runs instead, if the call has grown stale in a backlog
-   * @param urgent whether it has more room, and only other urgent calls count as its backlog
+   * @param turnAway runs instead, if the call has grown stale in its own caller's backlog
+   * @param urgent whether it has more room, and its backlog is counted apart
    */
-  boolean offerCall(Runnable call, Runnable turnAway, int bytes, boolean urgent) {
+  boolean offerCall(Runnable call, Runnable turnAway, int bytes, String caller, boolean urgent) {
+    Line line = new Line(caller, urgent);
     long sinceNanos = System.nanoTime();
     Runnable either =
         () -> {
-          int backlog = urgent ? urgentCalls.decrementAndGet() : calls.size();
+          int backlog = waitingCalls.remove(line, 1) - 1;
           boolean stale = System.nanoTime() - sinceNanos > STALE_NANOS;
           (stale && backlog >= BACKLOG_CALLS ? turnAway : call).run();
         };
     Executor queue =
         admitted -> {
-          urgentCalls.addAndGet(urgent ? 1 : 0);
+          waitingCalls.add(line);
           calls.add(admitted);
         };
     boolean taken =

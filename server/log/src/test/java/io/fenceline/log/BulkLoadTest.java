@@ -17,14 +17,16 @@ import org.junit.jupiter.api.Test;
 class BulkLoadTest extends OnOneNode {
   @Test
   void aRevokeOvertakesAllButTheBatchesInFlight() {
+    offerBatches(1);
+    node.pass(1);
     List<CompletableFuture<Reply>> batches = offerBatches(8);
-    assertThat(proposedByAStep()).isEqualTo(4);
+    assertThat(proposedByAStep()).isEqualTo(5);
     CompletableFuture<Reply> revoke = node.offer(revoking("", OTHER));
     node.pass(1);
     assertThat(batches)
         .allMatch(batch -> batch.resultNow().getAnswer().getGrantsCount() == Limits.BATCH_ITEMS)
         .filteredOn(batch -> indexOf(batch) < indexOf(revoke))
-        .hasSize(4);
+        .hasSize(5);
   }
 
   @Test
@@ -46,10 +48,11 @@ class BulkLoadTest extends OnOneNode {
 
   @Test
   void onlySoManyBatchesWait() {
-    assertThat(offerBatches(33))
+    assertThat(offerBatches(50))
         .filteredOn(CompletableFuture::isDone)
+        .hasSizeBetween(5, 18)
         .extracting(batch -> batch.resultNow().getRejection().getKind())
-        .containsExactly(Rejection.Kind.KIND_OVERLOADED);
+        .containsOnly(Rejection.Kind.KIND_OVERLOADED);
   }
 
   private List<CompletableFuture<Reply>> offerBatches(int count) {

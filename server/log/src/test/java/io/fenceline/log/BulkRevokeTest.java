@@ -19,20 +19,19 @@ import org.junit.jupiter.api.Test;
 /** Large batches of revokes go in no faster than a large fleet takes them. */
 class BulkRevokeTest extends OnOneNode {
   @Test
-  void aBatchWaitsForTheFleetToReportTheLastAndASingleRevokeDoesNot() {
+  void aBatchBeyondABurstWaitsForTheFleetToReportAndASingleRevokeDoesNot() {
     List<OneNode.Agent> fleet = join(1_200);
-    CompletableFuture<Reply> first = offerBatch();
+    assertBatchesGoStraightIn(5);
     CompletableFuture<Reply> second = offerBatch();
     CompletableFuture<Reply> third = offerBatch();
     node.pass(100);
-    assertThat(first.resultNow().hasAnswer()).isTrue();
-    assertThat(node.revoke(LABS)).isEqualTo(Limits.BATCH_ITEMS + 1);
+    assertThat(node.revoke(LABS)).isEqualTo(5 * Limits.BATCH_ITEMS + 1);
     // So large a fleet's light requests are 10 ms apart.
     node.pass(10);
     assertThat(node.ask(OneNode.granting(LABS, 1)).getGrantsCount()).isOne();
     assertThat(second).isNotDone();
 
-    Report.Builder report = Report.newBuilder().setSequence(1).setThrough(node.ledger.position());
+    Report.Builder report = Report.newBuilder().setSequence(1).setThrough(2L * Limits.BATCH_ITEMS);
     tell(fleet.subList(100, 1_200), FromAgent.newBuilder().setReport(report));
     assertThat(second.resultNow().hasAnswer()).isTrue();
     assertThat(third).isNotDone();
@@ -41,7 +40,7 @@ class BulkRevokeTest extends OnOneNode {
   @Test
   void aBatchThatWaitsASecondIsRefusedAndChangesNothing() {
     List<OneNode.Agent> fleet = join(1_200);
-    var _ = offerBatch();
+    assertBatchesGoStraightIn(5);
     CompletableFuture<Reply> second = offerBatch();
     node.pass(500);
     tell(fleet, FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()));
@@ -49,14 +48,14 @@ class BulkRevokeTest extends OnOneNode {
     assertThat(second.resultNow().getRejection().getKind())
         .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
     assertThat(second.resultNow().getRejection().toString()).contains("the hosts are behind");
-    assertThat(node.ledger.position()).isEqualTo(Limits.BATCH_ITEMS);
+    assertThat(node.ledger.position()).isEqualTo(5 * Limits.BATCH_ITEMS);
   }
 
   @Test
   void aFleetThatIsCutOffHoldsNothingUp() {
     join(1_200);
     node.pass(1_000);
-    assertBatchesGoStraightIn(3);
+    assertBatchesGoStraightIn(12);
   }
 
   @Test

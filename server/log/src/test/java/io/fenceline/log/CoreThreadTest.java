@@ -21,6 +21,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CoreThreadTest {
   @Test
@@ -59,13 +61,13 @@ class CoreThreadTest {
       int third = (int) (CoreThread.OFFERED_BYTES / 3);
       assertThat(
               IntStream.range(0, 3)
-                  .mapToObj(_ -> thread.offerCall(() -> {}, () -> {}, third, false))
+                  .mapToObj(_ -> thread.offerCall(() -> {}, () -> {}, third, "", false))
                   .toList())
           .containsExactly(true, true, false);
       assertThat(thread.offer(() -> {}, third)).as("other nodes' messages count apart").isTrue();
 
       thread.start();
-      await().until(() -> thread.offerCall(() -> {}, () -> {}, 2 * third, false));
+      await().until(() -> thread.offerCall(() -> {}, () -> {}, 2 * third, "", false));
     }
   }
 
@@ -73,11 +75,12 @@ class CoreThreadTest {
   void grantsThatFillTheQueueLeaveRoomForRevokes() {
     try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
       int bytes = 1 << 20;
-      IntStream.range(0, 1_000).forEach(_ -> thread.offerCall(() -> {}, () -> {}, bytes, false));
+      IntStream.range(0, 1_000)
+          .forEach(_ -> thread.offerCall(() -> {}, () -> {}, bytes, "", false));
 
       assertThat(
               IntStream.range(0, 1_000)
-                  .filter(_ -> thread.offerCall(() -> {}, () -> {}, bytes, true))
+                  .filter(_ -> thread.offerCall(() -> {}, () -> {}, bytes, "", true))
                   .count())
           .isEqualTo(CoreThread.URGENT_BYTES / bytes);
     }
@@ -115,7 +118,7 @@ class CoreThreadTest {
       });
 
       assertThat(fatal.join()).hasMessage("impossible");
-      assertThat(thread.offerCall(() -> {}, () -> {}, 0, false)).isFalse();
+      assertThat(thread.offerCall(() -> {}, () -> {}, 0, "", false)).isFalse();
     }
   }
 
@@ -166,13 +169,15 @@ class CoreThreadTest {
     }
   }
 
-  @Test
-  void aBacklogOfGrantsTurnsNoRevokeAway() {
+  @ParameterizedTest
+  @CsvSource({"same, false", "other, true"})
+  void aBacklogOfGrantsOrOfAnotherCallerTurnsNoRevokeAway(String caller, boolean urgent) {
     try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
       CompletableFuture<String> revoke = new CompletableFuture<>();
-      thread.offerCall(() -> revoke.complete("served"), () -> revoke.complete("refused"), 0, true);
+      thread.offerCall(
+          () -> revoke.complete("served"), () -> revoke.complete("refused"), 0, "same", true);
       for (int grant = 0; grant < 2 * CoreThread.BACKLOG_CALLS; grant++) {
-        thread.offerCall(() -> {}, () -> {}, 0, false);
+        thread.offerCall(() -> {}, () -> {}, 0, caller, urgent);
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(CoreThread.STALE_NANOS).plusMillis(1));
       thread.start();
@@ -188,7 +193,7 @@ class CoreThreadTest {
       List<Integer> refused = new CopyOnWriteArrayList<>();
       List<Integer> callers = IntStream.range(0, CoreThread.BACKLOG_CALLS + 50).boxed().toList();
       for (int caller : callers) {
-        thread.offerCall(() -> served.add(caller), () -> refused.add(caller), 0, false);
+        thread.offerCall(() -> served.add(caller), () -> refused.add(caller), 0, "", false);
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(CoreThread.STALE_NANOS).plusMillis(1));
       thread.start();
@@ -260,6 +265,7 @@ class CoreThreadTest {
             },
             () -> {},
             0,
+            "",
             false);
       }
       CompletableFuture<Integer> servedBeforeRenewal = thread.submit(served::size);

@@ -9,14 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.Ticket;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
-import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EpochsTest extends OnOneNode {
@@ -78,38 +76,24 @@ class EpochsTest extends OnOneNode {
   }
 
   @Test
-  void revokesHaveRoomWhenGrantsDoNot() {
-    Target[] batch = Collections.nCopies(Limits.BATCH_ITEMS, LABS).toArray(Target[]::new);
-    for (int i = 0; i < 5; i++) {
-      assertThat(node.offer(revoking("", batch))).isNotDone();
-    }
-    for (int i = 0; i < 750; i++) {
-      assertThat(node.offer(granting(NOTES, 0))).as("the share of small grants").isNotDone();
-    }
-    assertThat(node.offer(granting(OTHER, 0)).resultNow().getRejection().getKind())
-        .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
-    CompletableFuture<Reply> sixth = node.offer(revoking("", batch));
-    assertThat(node.revoke(OTHER)).isEqualTo(50_001);
-    assertThat(sixth.resultNow().getAnswer().getFirstPosition()).isEqualTo(50_002);
-  }
-
-  @Test
   void batchesThatFillTheLogLeaveRoomForASingleRevoke() {
     Target[] batch = Collections.nCopies(9_990, LABS).toArray(Target[]::new);
-    for (int i = 0; i < 6; i++) {
+    node.revoke(batch);
+    for (int i = 0; i < 7; i++) {
       assertThat(node.offer(revoking("", batch))).isNotDone();
     }
-    assertThat(node.revoke(OTHER)).isEqualTo(6 * 9_990 + 1);
+    assertThat(node.revoke(OTHER)).isEqualTo((1 + 6) * 9_990 + 1);
   }
 
   @Test
   void whileSingleRevokesComeOnlyTwoBatchesGoAheadOfThem() {
     Target[] batch = Collections.nCopies(Limits.BATCH_ITEMS, LABS).toArray(Target[]::new);
+    node.revoke(batch);
     node.revoke(OTHER);
     assertThat(node.offer(revoking("", batch))).isNotDone();
     assertThat(node.offer(revoking("", batch))).isNotDone();
     assertThat(node.offer(revoking("", batch))).isNotDone();
-    assertThat(node.revoke(OTHER)).isEqualTo(1 + 2 * Limits.BATCH_ITEMS + 1);
+    assertThat(node.revoke(OTHER)).isEqualTo(1 + (1 + 2) * Limits.BATCH_ITEMS + 1);
   }
 
   @Test

@@ -39,7 +39,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +97,10 @@ final class OneNode implements ReplicatedLog, Clock {
   /** The same for an entry of ends. */
   long nanosPerExpiry;
 
+  /** How long after its proposal an entry commits. */
+  long commitNanos;
+
+  private final Map<Long, Long> commitsAtNanos = new HashMap<>();
   private int applied;
   private long nanos;
   private long term = 1;
@@ -198,7 +204,7 @@ final class OneNode implements ReplicatedLog, Clock {
     for (int i = 0; i < millis; i++) {
       nanos += 1_000_000;
       core.step();
-      while (commits && applied < entries.size()) {
+      while (commits && nextHasCommitted()) {
         applyNext();
       }
     }
@@ -233,12 +239,17 @@ final class OneNode implements ReplicatedLog, Clock {
     pass(1_000);
   }
 
-  /** While commits are off, passes a millisecond in which the oldest entry commits. */
+  /** Passes a millisecond in which only the oldest entry may commit, even if commits are off. */
   void passOneEntry() {
-    pass(1);
-    if (applied < entries.size()) {
+    nanos += 1_000_000;
+    core.step();
+    if (nextHasCommitted()) {
       applyNext();
     }
+  }
+
+  private boolean nextHasCommitted() {
+    return applied < entries.size() && commitsAtNanos.getOrDefault(applied + 1L, nanos) <= nanos;
   }
 
   private void applyNext() {
@@ -372,6 +383,14 @@ final class OneNode implements ReplicatedLog, Clock {
   @Override
   public void propose(long proposedTerm, byte[] entry, Object proposal) {
     entries.add(new Replica.Entry(entries.size() + 1, ByteBuffer.wrap(entry), proposal));
+    if (commitNanos > 0) {
+      commitsAtNanos.put((long) entries.size(), nanos + commitNanos);
+    }
+  }
+
+  @Override
+  public long commitNanos() {
+    return commitNanos;
   }
 
   @Override

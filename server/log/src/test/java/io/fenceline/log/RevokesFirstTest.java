@@ -20,34 +20,54 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** While a batch of revokes waits for the log, grants and lookups get only a small share of it. */
+/** Revokes get most of a log that is full, and every other kind gets a share. */
 class RevokesFirstTest extends OnOneNode {
   private static final LookupRequest ONE = LookupRequest.newBuilder().addTargets(LABS).build();
+  private static final Request BATCH =
+      revoking("", Collections.nCopies(10_000, OTHER).toArray(Target[]::new));
+  private static final Request WITHDRAWAL =
+      Request.newBuilder()
+          .setSetting(SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + "x").setValue("lost"))
+          .build();
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void smallGrantsAndQueriesBeyondTheirShareAreRefusedUntilTheBatchesAreIn(boolean singlesComeToo) {
+  void smallGrantsAndQueriesPassBatchesThatWait(boolean singlesComeToo) {
     if (singlesComeToo) {
       node.revoke(OTHER);
     }
     List<CompletableFuture<Reply>> batches = offerBatches(8);
 
-    List<CompletableFuture<Reply>> share =
+    List<CompletableFuture<Reply>> grants =
         Stream.generate(() -> node.offer(granting(NOTES, 0))).limit(750).toList();
-
-    assertThat(
-            Stream.of(
-                    granting(LABS, 0),
-                    Request.newBuilder().setLookup(ONE).build(),
-                    Request.newBuilder().setPreview(ONE).build(),
-                    Request.newBuilder().setList(LABS).build())
-                .map(request -> node.offer(request).resultNow().getRejection().getKind()))
-        .containsOnly(Rejection.Kind.KIND_OVERLOADED);
+    List<CompletableFuture<Reply>> queries =
+        Stream.of(
+                Request.newBuilder().setLookup(ONE).build(),
+                Request.newBuilder().setPreview(ONE).build(),
+                Request.newBuilder().setList(LABS).build())
+            .map(node::offer)
+            .toList();
     node.pass(1);
+
     assertThat(batches).allMatch(batch -> batch.resultNow().hasAnswer());
-    assertThat(share)
-        .noneMatch(grant -> grant.resultNow().getAnswer().getGrants(0).getTicket().isEmpty());
-    assertThat(node.grant(LABS, 0).getTicket()).isNotEmpty();
+    assertThat(queries).allMatch(query -> query.resultNow().hasAnswer());
+    assertThat(grants).allMatch(grant -> indexOf(grant) < indexOf(batches.getLast()));
+  }
+
+  @Test
+  void inABacklogRevokesGetTwiceTheWeightOfGrants() {
+    node.commits = false;
+    Stream.generate(() -> node.offer("filler", revoking("", OTHER))).limit(1_000).forEach(_ -> {});
+    List<CompletableFuture<Reply>> grants =
+        Stream.generate(() -> node.offer(granting(NOTES, 0))).limit(3_000).toList();
+    List<CompletableFuture<Reply>> revokes =
+        Stream.generate(() -> node.offer(revoking("", OTHER))).limit(3_000).toList();
+    node.commits = true;
+    node.pass(50);
+
+    long last = indexOf(revokes.getLast());
+    assertThat(grants.stream().filter(grant -> indexOf(grant) < last).count())
+        .isBetween(1_400L, 1_600L);
   }
 
   @ParameterizedTest
@@ -68,35 +88,39 @@ class RevokesFirstTest extends OnOneNode {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 5000", "100, 2500"})
+  @CsvSource({"1, 5000, 5000", "100, 500, 2500"})
   void aSlowNodeLetsOnlyAQuarterOfASecondOfSingleRevokesAheadOfARenewal(
-      int microsPerRevoke, int ahead) {
+      int microsPerRevoke, long least, long most) {
     node.nanosPerRevoke = microsPerRevoke * 1_000L;
     Supplier<CompletableFuture<Reply>> single = () -> node.offer(revoking("", OTHER));
-    List<CompletableFuture<Reply>> timed = Stream.generate(single).limit(100).toList();
+    List<CompletableFuture<Reply>> timed = Stream.generate(single).limit(2_000).toList();
     node.pass(50);
     assertThat(timed).allMatch(reply -> reply.resultNow().hasAnswer());
 
-    assertThat(Stream.generate(single).limit(5_000).filter(reply -> !reply.isDone()).count())
-        .isEqualTo(ahead);
+    List<CompletableFuture<Reply>> flood = Stream.generate(single).limit(5_000).toList();
+    node.core.step();
+    int proposed = node.entries.size();
+    node.pass(50);
+
+    assertThat(flood.stream().filter(reply -> indexOf(reply) <= proposed).count())
+        .isBetween(least, most);
   }
 
   @Test
-  void aBatchOfGrantsGoesAfterBatchesOfRevokesThatCameLater() {
-    node.revoke(OTHER);
-    CompletableFuture<Reply> grants = node.offer(granting(Collections.nCopies(1_000, LABS)));
-    List<CompletableFuture<Reply>> batches = offerBatches(8);
-    node.pass(1);
+  void aTokenThatIsWithdrawnWhileItsBatchesWaitIsRefusedThose() {
+    List<CompletableFuture<Reply>> batches =
+        Stream.generate(() -> node.offer("x", BATCH)).limit(8).toList();
+    node.ask(WITHDRAWAL);
 
-    assertThat(batches).allMatch(batch -> indexOf(batch) < indexOf(grants));
+    assertThat(batches.getFirst().resultNow().hasAnswer()).isTrue();
+    assertThat(batches.getLast().resultNow().getRejection().getKind())
+        .isEqualTo(Rejection.Kind.KIND_WITHDRAWN);
   }
 
   @Test
   void aSingleRevokeAndAWithdrawalOvertakeTheQueue() {
     List<CompletableFuture<Reply>> batches = offerBatches(8);
-    var withdrawal = SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + "x").setValue("lost");
-    CompletableFuture<Reply> withdrawn =
-        node.offer(Request.newBuilder().setSetting(withdrawal).build());
+    CompletableFuture<Reply> withdrawn = node.offer(WITHDRAWAL);
     CompletableFuture<Reply> single = node.offer(revoking("", OTHER));
     node.pass(1);
 
@@ -105,8 +129,7 @@ class RevokesFirstTest extends OnOneNode {
   }
 
   private List<CompletableFuture<Reply>> offerBatches(int count) {
-    Request batch = revoking("", Collections.nCopies(10_000, OTHER).toArray(Target[]::new));
-    return Stream.generate(() -> node.offer(batch)).limit(count).toList();
+    return Stream.generate(() -> node.offer(BATCH)).limit(count).toList();
   }
 
   private static long indexOf(CompletableFuture<Reply> reply) {

@@ -20,7 +20,10 @@ class SlowReadersTest extends OnOneNode {
       BlockingQueue<Runnable> core = new LinkedBlockingQueue<>();
       Reads reads =
           new Reads(
-              node, new Ledger(store, _ -> {}, new Ledger.Retention(16, 4), _ -> {}), core::add);
+              node,
+              new Ledger(store, _ -> {}, new Ledger.Retention(16, 4), _ -> {}),
+              core::add,
+              node);
       Request.Builder lookup = Request.newBuilder();
       lookup.getLookupBuilder().addTargets(LABS);
       List<Answer> answers = new ArrayList<>();

@@ -20,6 +20,7 @@ final class Candidacy {
   private long term;
   private Wait forLeader = Wait.NONE;
   private final RecentMean delayMillis = new RecentMean();
+  private final RecentMean writeMillis = new RecentMean();
   private final ApplyLag lag = new ApplyLag();
   private ServiceJudge.Ground resignedFor = ServiceJudge.Ground.AWAY;
   private long resignedMillis;
@@ -65,9 +66,10 @@ final class Candidacy {
     return lag.millis(appliedIndex());
   }
 
-  /** This node has kept work waiting for so long, throughout the last gap. */
-  void delays(long waitMillis, long gapMillis) {
-    delayMillis.add((double) waitMillis, gapMillis);
+  /** This node's threads and its disk have kept work waiting so long, throughout the last gap. */
+  void delays(long threadsMillis, long diskMillis, long gapMillis) {
+    delayMillis.add((double) Math.max(threadsMillis, diskMillis), gapMillis);
+    writeMillis.add((double) diskMillis, gapMillis);
   }
 
   /**
@@ -106,6 +108,7 @@ final class Candidacy {
         .setWaitMillis(forLeader.millis())
         .setWaitBytes(forLeader.bytes())
         .setDelayMillis((int) delayMillis.get())
+        .setWriteMillis((int) writeMillis.get())
         .setWasSlow(
             resignedFor.mayBeLoad()
                 && millis.getAsLong() - resignedMillis < LONGEST_PROBATION_MILLIS)

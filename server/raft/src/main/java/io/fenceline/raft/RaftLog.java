@@ -345,6 +345,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long commitNanos() {
+    return service.commitNanos();
+  }
+
+  @Override
   public long term() {
     return jraft.term();
   }

@@ -43,6 +43,14 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
+  /**
+   * How long this node's entries would take to commit if none waited behind another, by the
+   * majority's recent round trips and writes.
+   */
+  default long commitNanos() {
+    return 0;
+  }
+
   long term();
 
   /** The time on which a majority of the nodes agree. */

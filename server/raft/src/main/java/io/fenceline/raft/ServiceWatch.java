@@ -7,6 +7,7 @@ import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.service.Lap;
 import io.fenceline.raft.service.LinkEcho;
 import io.fenceline.raft.service.PauseShare;
+import io.fenceline.raft.service.RecentMean;
 import io.fenceline.raft.service.ServiceJudge;
 import io.fenceline.raft.service.ServiceJudge.Follower;
 import io.fenceline.raft.service.ServiceJudge.Result;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
@@ -56,6 +58,7 @@ final class ServiceWatch {
   private final PauseShare pauses;
   private final ThreadPace core;
   private final Lap reads = new Lap();
+  private final RecentMean commitMillis = new RecentMean();
   private final DiskMonitor disk;
   private final LeaderTransfer transfer;
   private final LongSupplier millis;
@@ -103,6 +106,11 @@ final class ServiceWatch {
     return stuckMillis;
   }
 
+  /** See {@link ReplicatedLog#commitNanos}. Any thread may call. */
+  long commitNanos() {
+    return (long) (commitMillis.get() * 1e6);
+  }
+
   /** Any thread may call. */
   CompletableFuture<Void> timeRead(CompletableFuture<Void> read) {
     if (reads.start()) {
@@ -119,7 +127,8 @@ final class ServiceWatch {
     pauses.woke(PERIOD_MILLIS, gapMillis);
     core.look(gapMillis);
     candidacy.delays(
-        Longs.max(core.task().millis(), driver.applyMillis(), disk.writeMillis()), gapMillis);
+        Math.max(core.task().millis(), driver.applyMillis()), disk.writeMillis(), gapMillis);
+    timeCommits(gapMillis);
     if (term != jraft.term()) {
       term = jraft.term();
       echoes.clear();
@@ -134,6 +143,23 @@ final class ServiceWatch {
       stuckMillis = 0;
       follow(gapMillis);
     }
+  }
+
+  /** An entry waits for the write in progress, and then for its own. */
+  private void timeCommits(long gapMillis) {
+    Set<Member> members = jraft.recentMembership().current();
+    long followersMillis =
+        members.stream()
+            .filter(each -> !each.equals(self))
+            .flatMap(each ->
+                probes.recent(each).stream()
+                    .map(its ->
+                        probes.lastRoundTripMillis(each)
+                            + 2L * its.getProspects().getWriteMillis()))
+            .sorted()
+            .limit(members.size() / 2)
+            .reduce(0L, Math::max);
+    commitMillis.add((double) Math.max(followersMillis, 2 * disk.writeMillis()), gapMillis);
   }
 
   private void follow(long gapMillis) {

@@ -1,5 +1,7 @@
 package io.fenceline.log.core;
 
+import io.fenceline.log.ledger.IssuerSetting;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.Rejection;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +51,21 @@ final class Calls {
 
   static Reply unavailable(String reason) {
     return rejected(Rejection.Kind.KIND_UNAVAILABLE, reason);
+  }
+
+  /** Why the leader must not serve this caller, or null if it may. */
+  static @Nullable Rejection signedOut(Call call, Ledger ledger) {
+    if (ledger.withdrawn(call.getToken())) {
+      return Requests.rejection(Rejection.Kind.KIND_WITHDRAWN, "the token has been withdrawn");
+    }
+    if (!call.getIssuer().isEmpty()
+        && IssuerSetting.in(ledger.settings(), call.getIssuer())
+            .hasSignedOut(call.getIssuerRevision())) {
+      return Requests.rejection(
+          Rejection.Kind.KIND_WITHDRAWN,
+          "the token's issuer has been changed or removed; sign in again");
+    }
+    return null;
   }
 
   /** A question changes nothing, so its failure is its caller's and need not stop the node. */

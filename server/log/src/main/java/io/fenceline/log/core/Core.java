@@ -7,7 +7,6 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
-import io.fenceline.log.ledger.IssuerSetting;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
@@ -165,7 +164,7 @@ public final class Core {
             hosts,
             stages,
             fleet,
-            new Reads(log, ledger, setting.thread()),
+            new Reads(log, ledger, setting.thread(), clock),
             clock.bootNanos());
     // Requests go by the committed time, so any doubt comes before them.
     time.beginTerm();
@@ -384,21 +383,13 @@ public final class Core {
       reply.accept(Calls.unavailable(Calls.LEADER_CHANGING));
       return;
     }
-    if (ledger.withdrawn(call.getToken())) {
-      reply.accept(Calls.rejected(Rejection.Kind.KIND_WITHDRAWN, "the token has been withdrawn"));
-      return;
-    }
-    if (!call.getIssuer().isEmpty()
-        && IssuerSetting.in(ledger.settings(), call.getIssuer())
-            .hasSignedOut(call.getIssuerRevision())) {
-      reply.accept(
-          Calls.rejected(
-              Rejection.Kind.KIND_WITHDRAWN,
-              "the token's issuer has been changed or removed; sign in again"));
+    Rejection signedOut = Calls.signedOut(call, ledger);
+    if (signedOut != null) {
+      reply.accept(Reply.newBuilder().setRejection(signedOut).build());
       return;
     }
     switch (call.getKindCase()) {
-      case REQUEST -> leader.request(call.getRequest(), call.getToken(), reply, clock.bootNanos());
+      case REQUEST -> leader.request(call, reply, clock.bootNanos());
       case STATUS -> reply.accept(Calls.question(this::status));
       case PROGRESS -> {
         Sealer sealer = leader.sealer();

@@ -6,6 +6,7 @@ import io.fenceline.log.intake.EndSettler;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.HoldsStarter;
 import io.fenceline.log.intake.Intake;
+import io.fenceline.log.intake.PendingRequest;
 import io.fenceline.log.intake.Reads;
 import io.fenceline.log.intake.RequestWeigher;
 import io.fenceline.log.intake.RevokeGatherer;
@@ -22,6 +23,7 @@ import io.fenceline.log.seal.Sealer;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.LogEntry;
@@ -39,6 +41,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that goes into the log, for one term. One thread stamps and proposes all entries, so
  * any renewal that precedes a revoke in the log was asked for before the revoke's stamp.
  */
-final class Leader {
+final class Leader implements Intake.Log {
   private static final long EVICTION_SPACING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** An entry, its rows as they are read meanwhile, and what to do once its fate is known here. */
@@ -123,7 +126,7 @@ final class Leader {
     this.stages = stages;
     this.reads = reads;
     this.beat = new Beat(nowNanos);
-    this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
+    this.intake = new Intake(this, nowNanos);
     this.weigher = new RequestWeigher(ledger, intake);
     this.lastEvictionNanos = nowNanos;
   }
@@ -159,50 +162,92 @@ final class Leader {
         });
   }
 
-  void request(Request request, String caller, Consumer<Reply> reply, long nowNanos) {
-    boolean closed = ledger.recoveries().isClosed();
-    // Leases from before the opening were given in spite of overdue ends.
-    if (request.hasConfirm() && !Requests.isRead(request) && expirer.isOverdue()) {
-      reply.accept(
-          Reply.newBuilder()
-              .setRejection(closed ? Recoveries.STILL_CLOSED : EndDates.STILL_ENDING)
-              .build());
-    } else {
-      weigher.offer(request, caller, reply, nowNanos);
-    }
+  void request(Call call, Consumer<Reply> reply, long nowNanos) {
+    weigher.offer(call, reply, nowNanos);
   }
 
-  private void refuse(Intake.PendingRequest pending, Rejection why) {
+  @Override
+  public long commitNanos() {
+    return log.commitNanos();
+  }
+
+  @Override
+  public boolean hostsKeepUp(int itemsInFlight, long nowNanos) {
+    return hosts.keepsUp(itemsInFlight, nowNanos);
+  }
+
+  @Override
+  public void refuse(PendingRequest pending, Rejection why) {
     stages.overloaded();
     pending.reply().accept(Reply.newBuilder().setRejection(why).build());
   }
 
-  private void admit(Intake.PendingRequest pending) {
-    Request request = pending.request();
+  @Override
+  public void admit(PendingRequest pending, LongConsumer settled) {
+    Rejection bar = barTo(pending.call());
+    if (bar != null) {
+      settled.accept(Intake.UNTIMED);
+      pending.reply().accept(Reply.newBuilder().setRejection(bar).build());
+    } else if (Requests.isRead(pending.request())) {
+      read(pending, settled);
+    } else if (appRevokes.mustWait(pending.request())) {
+      settled.accept(Intake.UNTIMED);
+      if (!appRevokes.hold(pending.weight(), () -> write(pending, _ -> {}))) {
+        refuse(pending, Intake.AT_CAPACITY);
+      }
+    } else {
+      appRevokes.step();
+      write(pending, settled);
+    }
+  }
+
+  /** What may have changed while a request waited. */
+  private @Nullable Rejection barTo(Call call) {
+    Request request = call.getRequest();
+    // Leases from before the opening were given in spite of overdue ends.
+    if (request.hasConfirm() && !Requests.isRead(request) && expirer.isOverdue()) {
+      return ledger.recoveries().isClosed() ? Recoveries.STILL_CLOSED : EndDates.STILL_ENDING;
+    }
+    return Calls.signedOut(call, ledger);
+  }
+
+  private void write(PendingRequest pending, LongConsumer settled) {
     Consumer<@Nullable Answer> then =
         answer -> {
-          intake.settled(pending, answer == null || Requests.isRead(request) ? 0 : applyNanos);
+          settled.accept(answer == null ? Intake.UNTIMED : applyNanos);
           // Other requests may share the entry.
           applyNanos = 0;
-          pending
-              .reply()
-              .accept(
-                  answer == null
-                      ? Calls.unavailable("the leader lost its majority")
-                      : Reply.newBuilder().setAnswer(answer).build());
+          answer(pending, answer);
         };
-    if (!Requests.isRead(request)) {
-      appRevokes.pass(
-          request,
-          () -> beat.add(pending.weight(), () -> gatherer.add(request, pending.weight(), then)));
-    } else if (ledger.canAnswerReads()) {
-      reads.add(request, then);
+    beat.add(pending.weight(), () -> gatherer.add(pending.request(), pending.weight(), then));
+  }
+
+  private void read(PendingRequest pending, LongConsumer settled) {
+    if (ledger.canAnswerReads()) {
+      reads.add(
+          pending.request(),
+          answer -> {
+            settled.accept(answer == null ? Intake.UNTIMED : reads.lastReadNanos());
+            answer(pending, answer);
+          });
     } else {
       // Only an entry brings an earlier release's rows to the form that reads need.
       order(
           Request.newBuilder().setSync(SyncRequest.getDefaultInstance()).build(),
-          answer -> then.accept(answer == null ? null : ledger.read(request)));
+          answer -> {
+            settled.accept(Intake.UNTIMED);
+            answer(pending, answer == null ? null : ledger.read(pending.request()));
+          });
     }
+  }
+
+  private static void answer(PendingRequest pending, @Nullable Answer answer) {
+    pending
+        .reply()
+        .accept(
+            answer == null
+                ? Calls.unavailable("the leader lost its majority")
+                : Reply.newBuilder().setAnswer(answer).build());
   }
 
   private void order(Request request, Consumer<@Nullable Answer> then) {

@@ -16,23 +16,31 @@ import java.util.Set;
  * every renewal and other revoke would queue behind that one entry.
  */
 public final class AppRevokes {
+  /** They wait outside the {@link Intake}'s window, which they would close to all others. */
+  private static final int MOST_WEIGHT = 60_000;
+
   private final EndDates ends;
   private final OpenHolds holds;
   private final Deque<Runnable> held = new ArrayDeque<>();
+  private int heldWeight;
 
   public AppRevokes(EndDates ends, OpenHolds holds) {
     this.holds = holds;
     this.ends = ends;
   }
 
-  /** Runs what sends a request on: at once, unless the request has to wait. */
-  public void pass(Request request, Runnable sendOn) {
-    if (ends.hasAnnounced() && ends.mustRevokeAnnouncedBefore(revokedBy(request))) {
+  public boolean mustWait(Request request) {
+    return ends.hasAnnounced() && ends.mustRevokeAnnouncedBefore(revokedBy(request));
+  }
+
+  /** Takes what sends on a request that must wait. False if too many do. */
+  public boolean hold(int weight, Runnable sendOn) {
+    boolean fits = heldWeight < MOST_WEIGHT;
+    if (fits) {
+      heldWeight += weight;
       held.add(sendOn);
-    } else {
-      step();
-      sendOn.run();
     }
+    return fits;
   }
 
   private List<Target> revokedBy(Request request) {
@@ -53,6 +61,7 @@ public final class AppRevokes {
   }
 
   public void flush() {
+    heldWeight = 0;
     while (!held.isEmpty()) {
       held.remove().run();
     }

@@ -1,5 +1,6 @@
 package io.fenceline.log.intake;
 
+import io.fenceline.base.Clock;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Requests;
@@ -32,20 +33,28 @@ public final class Reads {
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Executor thread;
+  private final Clock clock;
   private final Deque<Read> waiting = new ArrayDeque<>();
   private int inRound;
+  private long lastReadNanos;
   private volatile @Nullable Long readersFailedNanos;
 
   /** Takes the core's thread, which must run tasks and committed entries in the order given. */
-  public Reads(ReplicatedLog log, Ledger ledger, Executor thread) {
+  public Reads(ReplicatedLog log, Ledger ledger, Executor thread, Clock clock) {
     this.log = log;
     this.ledger = ledger;
     this.thread = thread;
+    this.clock = clock;
   }
 
   /** The answer is null if no majority confirms that this node leads. */
   public void add(Request request, Consumer<@Nullable Answer> then) {
     waiting.add(new Read(request, readAhead(request), then));
+  }
+
+  /** How long the core's thread took for the answer that is being given. */
+  public long lastReadNanos() {
+    return lastReadNanos;
   }
 
   /** If the disk fails or hangs, the core's thread goes on and meets that, where it is noticed. */
@@ -89,7 +98,10 @@ public final class Reads {
   private void end(boolean confirmed) {
     for (; inRound > 0; inRound--) {
       Read read = waiting.remove();
-      read.then().accept(confirmed ? ledger.read(read.request(), read.ahead().join()) : null);
+      long startNanos = clock.bootNanos();
+      Answer answer = confirmed ? ledger.read(read.request(), read.ahead().join()) : null;
+      lastReadNanos = clock.bootNanos() - startNanos;
+      read.then().accept(answer);
     }
   }
 }

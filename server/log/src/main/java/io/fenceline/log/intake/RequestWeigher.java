@@ -6,6 +6,7 @@ import io.fenceline.log.ledger.Footprints.Footprint;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.RequestCosts;
 import io.fenceline.log.ledger.Requests;
+import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
@@ -47,7 +48,9 @@ public final class RequestWeigher {
     this.intake = intake;
   }
 
-  public void offer(Request request, String caller, Consumer<Reply> reply, long nowNanos) {
+  public void offer(Call call, Consumer<Reply> reply, long nowNanos) {
+    Request request = call.getRequest();
+    String caller = call.getToken();
     Footprint footprint = footprints.of(request);
     List<Target> targets = footprint.targets();
     Rejection excess = RequestCosts.excess(costs.of(targets, Map.of()));
@@ -56,7 +59,7 @@ public final class RequestWeigher {
       return;
     }
     long load = Math.min(costs.of(targets, growing), Limits.REQUEST_LOAD);
-    int effort = load == 0 ? 0 : (int) Math.min(costs.effortOf(targets, growing), 2 * load);
+    long effort = load == 0 ? 0 : Math.min(costs.effortOf(targets, growing), 2 * load);
     Consumer<Reply> answer = reply;
     if (request.hasGrant()) {
       answer = newApps.admit(request.getGrant(), caller, reply, nowNanos);
@@ -70,15 +73,13 @@ public final class RequestWeigher {
         return;
       }
     }
-    intake.offer(
-        new Intake.PendingRequest(
-            request, caller, weigh(request, footprint, load), effort, answer, nowNanos, null));
+    intake.offer(new PendingRequest(call, weigh(request, footprint, effort), answer, nowNanos));
   }
 
-  private static int weigh(Request request, Footprint footprint, long load) {
+  private static int weigh(Request request, Footprint footprint, long effort) {
     int named = footprint.targets().size() + footprint.rows();
-    int items = Math.max(named, (int) load / RequestCosts.OF_AN_ITEM);
-    // No page weighs more than the largest request, which every budget has room for.
+    int items = Math.max(named, (int) effort / RequestCosts.OF_AN_ITEM);
+    // No page weighs more than the largest request.
     long bytes =
         Math.max(request.getSerializedSize(), Math.min(footprint.bytes(), Limits.REQUEST_BYTES));
     return ENTRY_WEIGHT + Math.max(items, (int) bytes / BYTES_PER_ITEM);

@@ -44,11 +44,18 @@ public final class HostStates {
   /** How long the members of an agent that stopped in order stay listed for the next one. */
   private static final long EVICT_RECALLED_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** Summed over the hosts: 2,500 revokes for each of 4,000. */
-  private static final long MOST_UNREPORTED = 10_000_000;
+  /** The hosts may have this many revokes unreported each, so that a burst goes in at once. */
+  private static final long BURST = 40_000;
+
+  /**
+   * The bounds of that allowance's sum over the hosts. Feeding the greater takes about a second.
+   */
+  private static final long LEAST_ALLOWED = 10_000_000;
+
+  private static final long MOST_ALLOWED = 80_000_000;
 
   /** One host's part of that sum at most, so that a few slow hosts never delay a batch. */
-  private static final long MOST_COUNTED = MOST_UNREPORTED / 100;
+  private static final long MOST_COUNTED = LEAST_ALLOWED / 100;
 
   /** A host that has not renewed for this long is not counted. A healthy one does so 4 times. */
   private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -263,7 +270,7 @@ public final class HostStates {
         unreported += cohort.followers() * unreported(cohort.summary().getThrough(), coming);
       }
     }
-    return unreported <= MOST_UNREPORTED;
+    return unreported <= Math.clamp(BURST * all().size(), LEAST_ALLOWED, MOST_ALLOWED);
   }
 
   /** In revokes or in cells, whichever is more: one revoke can change thousands of cells. */

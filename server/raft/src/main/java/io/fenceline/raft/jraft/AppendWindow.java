@@ -19,7 +19,8 @@ final class AppendWindow {
   private static final int NARROW = 8;
   private static final int WIDE = 128;
 
-  private static final long WIDE_BELOW_BYTES = 256 << 10;
+  /** A burst of 100,000 revokes a second has about this much out to a follower 100 ms away. */
+  private static final long WIDE_BELOW_BYTES = 1 << 20;
 
   /** Reading an entry costs about as much as sending so many bytes. */
   private static final long ENTRY_BYTES = 256;

@@ -31,7 +31,7 @@ A tester, which was a model, later showed it with no fault. With nodes 220 ms ap
 The client has a queue for each window. Revokes still go first, but leave the other kinds a quarter of each burst. [The API's rule of 1,500](storm-holds-up-other-tokens-grants.md) is gone.
 A review showed that the leader's reserve had played no part, since one client's 512 grants always fit it.
 
-The windows are as wide as before, because [a wider one once doubled](../ready-successor.md#the-client) the slowest receipt after an election. So [one client still falls short of the peak](grants-trail-at-long-delays.md) at long delays.
+The windows stayed as wide as before, because [a wider one once doubled](../ready-successor.md#the-client) the slowest receipt after an election. So one client still fell short of the peak at long delays, [until they were made to grow](grants-trail-at-long-delays.md).
 
 ## Test
 `ClientTest.aGrantReachesALogThatIsBehindWithRevokes` was the expected failure, and now passes. In the tester's script no grant or lookup failed, and the slowest took 0.5 s. The national run was not repeated.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.fenceline.receipt.Target;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -94,6 +95,13 @@ final class Bodies {
 
   static byte[] grants(List<GrantCalls.Item> grants) {
     return list("grants", grants, Bodies::grant);
+  }
+
+  /** A list of items that have been written already. */
+  static byte[] joined(String name, List<Buffer> items) {
+    Buffer all = Buffer.buffer("{\"" + name + "\":[");
+    items.forEach(item -> all.appendBuffer(item).appendByte((byte) ','));
+    return all.setByte(all.length() - 1, (byte) ']').appendByte((byte) '}').getBytes();
   }
 
   private static <T> byte[] list(String name, List<T> items, Writer<T> fields) {

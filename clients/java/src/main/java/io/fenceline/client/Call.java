@@ -6,6 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What the caller wants, which may take several exchanges with several nodes. */
 interface Call {
+  /** Each kind has a queue and a window of its own, and they are sent in this order. */
+  enum Kind {
+    /** A revoke that has yet to be accepted. Access goes on until it is. */
+    REVOKE,
+    /** An accepted revoke's wait for its receipt. */
+    WAIT,
+    GRANT,
+    LOOKUP,
+    OTHER
+  }
+
   /**
    * One try. Tries may overlap, and answer in any order.
    *
@@ -21,10 +32,8 @@ interface Call {
   /** What it keeps in memory to send. Any thread may ask. */
   int bodyBytes();
 
-  /** Whether it is a revoke that has yet to be accepted, which has a queue and a window apart. */
-  default boolean isUrgent() {
-    return false;
-  }
+  /** It may change as the call goes on. Any thread may ask. */
+  Kind kind();
 
   void fail(RuntimeException cause);
 
@@ -47,6 +56,14 @@ interface Call {
     return null;
   }
 
+  /** Whether it is worth holding back for company, at a node that takes groups of grants. */
+  default boolean gathers() {
+    return false;
+  }
+
+  /** A try was refused for overload, and so has changed nothing. */
+  default void turnedAway() {}
+
   /** Whether each of its attempts goes on the call stream. */
   default boolean isAlwaysALine() {
     return false;
@@ -54,11 +71,6 @@ interface Call {
 
   /** Whether a revoke of it has been accepted, and so is not sent again. */
   default boolean isAccepted() {
-    return onlyWaits();
-  }
-
-  /** Whether it only waits for a receipt by now, which takes nothing of a node's window. */
-  default boolean onlyWaits() {
-    return false;
+    return kind() == Kind.WAIT;
   }
 }

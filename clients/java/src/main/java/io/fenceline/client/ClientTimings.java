@@ -50,5 +50,14 @@ final class ClientTimings {
    */
   static final long RECEIPT = 10_000;
 
+  /**
+   * How long this client's revokes may queue at a node before their window narrows. Other callers'
+   * revokes wait as long behind them, and are to take under 250 ms.
+   */
+  static final long REVOKES_SLACK = 150;
+
+  /** The same for grants and lookups, which also wait behind revokes. */
+  static final long GRANTS_SLACK = 4 * REVOKES_SLACK;
+
   private ClientTimings() {}
 }

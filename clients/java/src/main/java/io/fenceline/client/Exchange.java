@@ -24,7 +24,17 @@ record Exchange(
     @Nullable String line) {
   static final String WAIT = "wait=10s";
 
+  /** A line weighs one for each so many bytes at least, so that a window bounds those too. */
+  private static final int BYTES_PER_WEIGHT = 1 << 10;
+
   private static final Map<String, String> JSON_BODY = Map.of("content-type", "application/json");
+
+  /** So many members of a group cost a node about as much as one call by itself. */
+  private static final int MEMBERS_PER_WEIGHT = 4;
+
+  static int weightOfGroup(int members) {
+    return 1 + (members - 1) / MEMBERS_PER_WEIGHT;
+  }
 
   /** A further query parameter, unless its value is empty. */
   static String parameter(String name, String value) {
@@ -103,6 +113,7 @@ record Exchange(
 
   Exchange asLine(String words, int lineWeight) {
     boolean fits = body.length() <= ApiProtocol.MAX_SMALL_BODY_BYTES;
-    return fits ? new Exchange(method, uri, headers, body, lineWeight, words) : this;
+    int weighed = Math.max(lineWeight, body.length() / BYTES_PER_WEIGHT);
+    return fits ? new Exchange(method, uri, headers, body, weighed, words) : this;
   }
 }

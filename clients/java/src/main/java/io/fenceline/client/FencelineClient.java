@@ -380,8 +380,10 @@ public final class FencelineClient implements AutoCloseable {
 
   /** A grant's epoch and ticket. */
   public CompletableFuture<GrantState> lookUp(Target grant) {
-    return quick(
-        query(Exchange.post("/v1/lookups", Bodies.of(grant)).asLine("lookup"), GrantState.class));
+    Query<GrantState> query =
+        query(Exchange.post("/v1/lookups", Bodies.of(grant)).asLine("lookup"), GrantState.class);
+    submit(GrantGroupCall.ofLookup(query));
+    return query.result();
   }
 
   public CompletableFuture<List<GrantState>> lookUpBatch(List<Target> grants) {
@@ -780,6 +782,10 @@ public final class FencelineClient implements AutoCloseable {
   CompletableFuture<Void> act(Exchange exchange, Route route) {
     return send(transport.quick, new Query<>(exchange, Function.identity()), route)
         .thenAccept(unused -> {});
+  }
+
+  void submit(Call call) {
+    transport.quick.submit(call, Route.HEALTHY);
   }
 
   <T> CompletableFuture<T> quick(Query<T> query) {

@@ -28,6 +28,11 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
     boolean needsKey() {
       return grant.ends() != null || grant.extended() != null;
     }
+
+    /** That takes the node several steps, and may change the epoch. */
+    boolean closesAHold() {
+      return closes != 0 || grant.after() != 0;
+    }
   }
 
   CompletableFuture<GrantState> one(Item item) {
@@ -35,7 +40,11 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
     Query<GrantState> query =
         FencelineClient.query(
             item.needsKey() ? request.asGrantOnce() : request.asLine("grant"), GrantState.class);
-    CompletableFuture<GrantState> answer = client.quick(query);
+    CompletableFuture<GrantState> answer = query.result();
+    client.submit(
+        item.closesAHold()
+            ? GrantGroupCall.ofLoneGrant(query)
+            : GrantGroupCall.ofGrant(query, item.grant().epoch()));
     return followed(
         answer,
         answer.handle((state, failure) ->

@@ -14,6 +14,7 @@ import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** HTTP/2 to one node: requests, and one call stream. */
 final class HttpNodeConnection implements NodeConnection {
   private static final Exchange PROBE = Exchange.get("/readyz");
+
+  /** Each of these can also be sent as a request. */
+  private static final List<String> NEWER_CALLS =
+      List.of(ApiProtocol.CALL_GRANT_ONCE, ApiProtocol.CALL_GRANTS, ApiProtocol.CALL_LOOKUPS);
 
   /** Connects on one event loop. */
   record Connector(Context loop, HttpClientAgent http, Supplier<String> token)
@@ -117,13 +122,26 @@ final class HttpNodeConnection implements NodeConnection {
       begun.run();
       return Future.failedFuture(Problem.Kind.INVALID.because("the node takes no such call"));
     }
-    boolean takesGrantOnce = moreCalls.contains(ApiProtocol.CALL_GRANT_ONCE);
-    if (line != null && (takesGrantOnce || !line.startsWith(ApiProtocol.CALL_GRANT_ONCE))) {
+    if (line != null && takes(line)) {
       return openStream().send(exchange, begun, reader);
     }
     return request(pool.pick(), exchange)
         .andThen(unused -> begun.run())
         .compose(response -> Replies.read(response, listener::heard, reader));
+  }
+
+  private boolean takes(String line) {
+    for (String word : NEWER_CALLS) {
+      if (line.startsWith(word)) {
+        return moreCalls.contains(word);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean takesGrantGroups() {
+    return takes(ApiProtocol.CALL_GRANTS);
   }
 
   @Override

@@ -3,10 +3,12 @@ package io.fenceline.client;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,20 +32,22 @@ final class Lane {
   /** After sending this many, the loop reads its sockets before it sends more. */
   private static final int BURST = 64;
 
-  /** Revokes go first, and leave this much of a burst to the other kinds. */
-  private static final int BURST_OF_OTHERS = 16;
+  /** Each kind leaves this much of a burst to each later kind that has calls waiting. */
+  private static final int BURST_OF_A_KIND = 8;
+
+  private static final List<Call.Kind> KINDS = List.of(Call.Kind.values());
 
   /**
    * A lane's limits.
    *
    * @param silenceMillis how long a node may leave a probe unanswered before its calls move
-   * @param window the most revokes that one node may have unanswered, and the most other requests
-   *     but waits
+   * @param window how much of each kind of call but waits a node may have unanswered at first
+   * @param widest what the {@link Window windows} of revokes and of grants may grow to
    * @param capacity the most calls that may be open
    * @param capacityBytes the most that their bodies may take together. Revokes are taken up to
    *     twice both.
    */
-  record Limits(long silenceMillis, int window, int capacity, long capacityBytes) {}
+  record Limits(long silenceMillis, int window, int widest, int capacity, long capacityBytes) {}
 
   /** A call in progress. */
   private static final class Open {
@@ -61,6 +65,11 @@ final class Lane {
     /** Its deadline once it is accepted, which is never the earlier. */
     long receiptByNanos;
 
+    /** The earliest of a queue goes first, and of two that are level the one queued first. */
+    long turnNanos;
+
+    long arrival;
+
     int overloads;
     String lastRefusal = "";
 
@@ -69,6 +78,7 @@ final class Lane {
       this.route = route;
       this.deadlineNanos = deadlineNanos;
       this.receiptByNanos = deadlineNanos;
+      this.turnNanos = deadlineNanos;
       this.bytes = call.bodyBytes();
     }
   }
@@ -83,14 +93,8 @@ final class Lane {
 
   private final AtomicLong openBytes = new AtomicLong();
 
-  /** Revokes that are not yet accepted. They have a window of their own at each node. */
-  private final Map<Route, Queue<Open>> revokes = new HashMap<>();
-
-  /** So do grants, lookups and the like, and a revoke that waits for room holds up none of them. */
-  private final Map<Route, Queue<Open>> others = new HashMap<>();
-
-  /** Waits for receipts. They go last, but a window that stays full must not keep them back. */
-  private final Map<Route, Queue<Open>> waits = new HashMap<>();
+  /** A call that waits for room holds up no other kind. */
+  private final Map<Call.Kind, Map<Route, Queue<Open>>> queues = new EnumMap<>(Call.Kind.class);
 
   /** Calls that back off because a node had no leader. They are retried as soon as one is found. */
   private final Set<Open> awaitingLeader = new HashSet<>();
@@ -100,6 +104,8 @@ final class Lane {
   private volatile boolean closed;
   private boolean ticking;
   private boolean pumpDue;
+  private boolean gathering;
+  private long arrivals;
   private long tickNanos;
   private long sweptNanos;
   private long progressNanos;
@@ -123,7 +129,7 @@ final class Lane {
         new NodeSelector(
             nodes.stream()
                 .map(Address::parse)
-                .map(node -> new NodeLink(loop, node, connector, limits.silenceMillis(), changed))
+                .map(node -> new NodeLink(loop, node, connector, limits, changed))
                 .toList());
   }
 
@@ -133,7 +139,7 @@ final class Lane {
 
   void submit(Call call, Route route) {
     // In an overload the others pile up, and must not shut revokes out.
-    long times = call.isUrgent() ? 2 : 1;
+    long times = call.kind() == Call.Kind.REVOKE ? 2 : 1;
     if (open.size() >= times * limits.capacity()
         || openBytes.get() >= times * limits.capacityBytes()) {
       String why =
@@ -160,18 +166,25 @@ final class Lane {
     return entry;
   }
 
-  /** Whether more than a window's worth of calls waits to be sent, as in an outage. */
+  /** Whether more than a window's worth of revokes waits to be sent, as in an outage. */
   boolean isBackedUp() {
-    return waitingForRoom() > limits.window();
+    return queued(Call.Kind.REVOKE) > limits.window();
   }
 
   private int waitingForRoom() {
-    return sizeOf(revokes) + sizeOf(others);
+    return queued(Call.Kind.REVOKE)
+        + queued(Call.Kind.GRANT)
+        + queued(Call.Kind.LOOKUP)
+        + queued(Call.Kind.OTHER);
   }
 
-  private static int sizeOf(Map<Route, Queue<Open>> byRoute) {
+  private Map<Route, Queue<Open>> queuesOf(Call.Kind kind) {
+    return queues.computeIfAbsent(kind, unused -> new HashMap<>());
+  }
+
+  private int queued(Call.Kind kind) {
     int size = 0;
-    for (Queue<Open> queue : byRoute.values()) {
+    for (Queue<Open> queue : queuesOf(kind).values()) {
       size += queue.size();
     }
     return size;
@@ -254,7 +267,7 @@ final class Lane {
       }
     }
     // While no node answers, only a queue's head is looked at, and that may always be a live call.
-    for (Map<Route, Queue<Open>> each : List.of(revokes, others, waits)) {
+    for (Map<Route, Queue<Open>> each : queues.values()) {
       each.values().forEach(queue -> queue.removeIf(entry -> entry.call.finished()));
       each.values().removeIf(Queue::isEmpty);
     }
@@ -319,6 +332,8 @@ final class Lane {
     for (Call part : parts) {
       Open next = track(part, entry.route, entry.deadlineNanos);
       next.receiptByNanos = entry.receiptByNanos;
+      next.turnNanos = entry.turnNanos;
+      next.overloads = entry.overloads;
       enqueue(next);
     }
     entry.current = null;
@@ -333,13 +348,15 @@ final class Lane {
   /** Of each kind, the oldest call goes first, however often it has moved. */
   private void enqueue(Open entry) {
     entry.current = null;
-    (entry.call.onlyWaits() ? waits : entry.call.isUrgent() ? revokes : others)
-        .computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byAge))
+    entry.arrival = ++arrivals;
+    queuesOf(entry.call.kind())
+        .computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byTurn))
         .add(entry);
   }
 
-  private static int byAge(Open one, Open other) {
-    return Long.signum(one.deadlineNanos - other.deadlineNanos);
+  private static int byTurn(Open one, Open other) {
+    int sooner = Long.signum(one.turnNanos - other.turnNanos);
+    return sooner != 0 ? sooner : Long.compare(one.arrival, other.arrival);
   }
 
   /** Sends what is queued, as far as the nodes' windows and one burst allow. */
@@ -347,16 +364,26 @@ final class Lane {
     if (pumpDue || closed) {
       return;
     }
-    int kept = Math.min(BURST_OF_OTHERS, sizeOf(others));
-    int leftByRevokes = sendFrom(revokes, limits.window(), BURST - kept);
-    int left = sendFrom(others, limits.window(), leftByRevokes + kept);
-    if (sendFrom(waits, Integer.MAX_VALUE, left) == 0 || leftByRevokes == 0) {
+    int kept = 0;
+    for (Call.Kind kind : KINDS) {
+      kept += Math.min(BURST_OF_A_KIND, queued(kind));
+    }
+    int left = BURST - kept;
+    boolean cutShort = false;
+    for (Call.Kind kind : KINDS) {
+      int queued = queued(kind);
+      if (queued > 0) {
+        left = sendFrom(queuesOf(kind), left + Math.min(BURST_OF_A_KIND, queued));
+        cutShort |= left == 0;
+      }
+    }
+    if (cutShort) {
       pumpSoon();
     }
   }
 
   /** Sends at most so many calls, and returns how many fewer it has sent. */
-  private int sendFrom(Map<Route, Queue<Open>> byRoute, int window, int most) {
+  private int sendFrom(Map<Route, Queue<Open>> byRoute, int most) {
     int budget = most;
     for (Map.Entry<Route, Queue<Open>> each : List.copyOf(byRoute.entrySet())) {
       NodeLink link = links.pick(each.getKey());
@@ -364,7 +391,7 @@ final class Lane {
       while (budget > 0 && !queue.isEmpty()) {
         if (queue.element().call.finished()) {
           queue.remove();
-        } else if (link != null && link.hasRoom(window, queue.element().call)) {
+        } else if (link != null && link.hasRoom(queue.element().call) && !gathers(queue, link)) {
           send(takeJoined(queue, link), link);
           budget--;
         } else {
@@ -375,6 +402,22 @@ final class Lane {
     return budget;
   }
 
+  /** Whether a queue's first call waits for company, in which case a pump is due after that. */
+  private boolean gathers(Queue<Open> queue, NodeLink link) {
+    long nanos =
+        queue.size() < ApiProtocol.MAX_GROUP ? link.nanosToGather(queue.element().call) : 0;
+    if (nanos > 0 && !gathering) {
+      gathering = true;
+      loop.schedule(
+          Math.max(1, NANOSECONDS.toMillis(nanos)),
+          () -> {
+            gathering = false;
+            pump();
+          });
+    }
+    return nanos > 0;
+  }
+
   /**
    * Takes a queue's first call, joined with as many of the next as fit. Their deadlines are at most
    * a sweep apart, and the latest counts.
@@ -383,10 +426,12 @@ final class Lane {
     Open first = queue.remove();
     Open last = first;
     Call joined = first.call;
-    while (!queue.isEmpty() && !first.attempts.contains(link)) {
+    while (!queue.isEmpty() && !first.attempts.contains(link) && link.takesJoined(first.call)) {
       Open next = queue.element();
       boolean near =
-          next.deadlineNanos - first.deadlineNanos <= MILLISECONDS.toNanos(ClientTimings.SWEEP);
+          next.deadlineNanos - last.deadlineNanos >= 0
+              && next.deadlineNanos - first.deadlineNanos
+                  <= MILLISECONDS.toNanos(ClientTimings.SWEEP);
       Call both = near && !next.attempts.contains(link) ? joined.with(next.call) : null;
       if (both == null) {
         break;
@@ -477,7 +522,13 @@ final class Lane {
         fail(entry, refusal);
       }
     } else if (refusal.problem().is(OVERLOADED)) {
-      backOff(entry, (long) hintMillis << Math.min(entry.overloads++, 3));
+      long millis = (long) hintMillis << Math.min(entry.overloads, 3);
+      if (entry.overloads++ > 0) {
+        // The refusal may be its own, so it must not keep pausing the calls behind it.
+        entry.turnNanos = loop.nanoTime() + MILLISECONDS.toNanos(millis) + patience.toNanos();
+      }
+      entry.call.turnedAway();
+      backOff(entry, millis);
     } else if (refusal.problem().is(UNAVAILABLE)) {
       awaitingLeader.add(entry);
       after(

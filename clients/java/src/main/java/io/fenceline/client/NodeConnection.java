@@ -25,6 +25,9 @@ interface NodeConnection {
 
   boolean hasRoom();
 
+  /** Whether its call stream takes groups of grants and of lookups. */
+  boolean takesGrantGroups();
+
   void tick();
 
   Future<Readiness> probe();

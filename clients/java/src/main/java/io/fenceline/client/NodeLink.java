@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.vertx.core.Future;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,11 @@ final class NodeLink implements NodeConnection.Listener {
   /** How long the node has said nothing while a probe was out, less this thread's own delays. */
   private long silentNanos;
 
-  private final Window revokes = new Window();
-  private final Window others = new Window();
+  private final Window revokes;
+  private final Window waits;
+  private final Window grants;
+  private final Window lookups;
+  private final Window others;
   private boolean leads;
   private long leadsSinceNanos;
 
@@ -55,15 +59,21 @@ final class NodeLink implements NodeConnection.Listener {
       Scheduler loop,
       Address address,
       NodeConnection.Connector connector,
-      long silenceMillis,
+      Lane.Limits limits,
       Runnable changed) {
     this.loop = loop;
     this.address = address;
     this.connector = connector;
-    this.silenceNanos = MILLISECONDS.toNanos(silenceMillis);
+    this.silenceNanos = MILLISECONDS.toNanos(limits.silenceMillis());
     this.askedNanos = loop.nanoTime() - ProbeRate.IDLE.probeNanos;
     this.changed = changed;
     search = new OtherNodeSearch(loop, address, connector);
+    long nowNanos = loop.nanoTime();
+    revokes = new Window(limits.window(), limits.widest(), ClientTimings.REVOKES_SLACK, nowNanos);
+    waits = Window.fixed(Integer.MAX_VALUE, nowNanos);
+    grants = new Window(limits.window(), limits.widest(), ClientTimings.GRANTS_SLACK, nowNanos);
+    lookups = new Window(limits.window(), limits.widest(), ClientTimings.GRANTS_SLACK, nowNanos);
+    others = Window.fixed(limits.window(), nowNanos);
   }
 
   /**
@@ -132,23 +142,31 @@ final class NodeLink implements NodeConnection.Listener {
     return readiness != null && readiness.healthy();
   }
 
-  /**
-   * Whether it can take the call, with fewer than {@code window} of its kind unanswered, waits
-   * aside. A line of the call stream needs no HTTP/2 stream of its own.
-   */
-  boolean hasRoom(int window, Call call) {
+  /** Whether it can take the call now. A line of the call stream needs no HTTP/2 stream. */
+  boolean hasRoom(Call call) {
     return connection != null
-        && windowOf(call).unanswered < window
+        && windowOf(call).hasRoom(loop.nanoTime())
         && (call.isAlwaysALine() || connection.hasRoom());
   }
 
-  /** Between regions, a storm of revokes alone can fill most of a window. */
-  private Window windowOf(Call call) {
-    return call.isUrgent() ? revokes : others;
+  /** Whether the node takes the call together with others. */
+  boolean takesJoined(Call call) {
+    return !call.gathers() || requireNonNull(connection).takesGrantGroups();
   }
 
-  private static final class Window {
-    int unanswered;
+  /** Zero or less if a call for which it has room should leave now, even without company. */
+  long nanosToGather(Call call) {
+    return call.gathers() && takesJoined(call) ? windowOf(call).nanosToGather(loop.nanoTime()) : 0;
+  }
+
+  private Window windowOf(Call call) {
+    return switch (call.kind()) {
+      case REVOKE -> revokes;
+      case WAIT -> waits;
+      case GRANT -> grants;
+      case LOOKUP -> lookups;
+      case OTHER -> others;
+    };
   }
 
   boolean isLeader() {
@@ -177,18 +195,56 @@ final class NodeLink implements NodeConnection.Listener {
    * @param answered runs when the reply begins or the exchange fails
    */
   Future<Void> send(Call call, Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
-    Window window = windowOf(call);
-    int weight = exchange.weight();
-    window.unanswered += weight;
+    Place place = new Place(windowOf(call), exchange.weight());
     return requireNonNull(connection)
         .send(
             exchange,
             () -> {
-              window.unanswered -= weight;
-              assert window.unanswered >= 0 : "a request was answered twice";
+              place.free();
               answered.run();
             },
-            reader);
+            document -> {
+              place.served();
+              reader.accept(document);
+            })
+        .onFailure(place::failed);
+  }
+
+  /** One exchange's part of a window, which learns from the first thing that the node says. */
+  private final class Place {
+    private final Window window;
+    private final int weight;
+    private final long sentNanos = loop.nanoTime();
+    private boolean judged;
+
+    Place(Window window, int weight) {
+      this.window = window;
+      this.weight = weight;
+      window.sent(weight, sentNanos);
+    }
+
+    void free() {
+      window.freed(weight);
+    }
+
+    void served() {
+      if (!judged) {
+        judged = true;
+        window.served(weight, sentNanos, loop.nanoTime());
+      }
+    }
+
+    /** A final refusal is an answer like any other. */
+    void failed(Throwable cause) {
+      if (!judged && cause instanceof FencelineException refusal) {
+        Integer hintMillis = refusal.problem().retryAfterMillis();
+        if (hintMillis == null) {
+          served();
+        } else if (refusal.problem().is(Problem.Kind.OVERLOADED)) {
+          window.refused(hintMillis, loop.nanoTime());
+        }
+      }
+    }
   }
 
   @Override
@@ -200,6 +256,12 @@ final class NodeLink implements NodeConnection.Listener {
   public void leads(boolean leadsNow) {
     if (leadsNow && !leads) {
       leadsSinceNanos = loop.nanoTime();
+      if (readiness != null) {
+        // It has just been elected, so its code is cold, and the oldest revokes should have it.
+        revokes.restart(leadsSinceNanos);
+        grants.restartNarrow(leadsSinceNanos);
+        lookups.restartNarrow(leadsSinceNanos);
+      }
     }
     leads = leadsNow;
   }
@@ -248,6 +310,7 @@ final class NodeLink implements NodeConnection.Listener {
       leads = false;
       tried = true;
       lastError = why;
+      List.of(revokes, grants, lookups).forEach(window -> window.restart(loop.nanoTime()));
       lost.close();
       changed.run();
     }

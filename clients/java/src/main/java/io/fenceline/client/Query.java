@@ -70,6 +70,11 @@ record Query<T>(
   }
 
   @Override
+  public Kind kind() {
+    return Kind.OTHER;
+  }
+
+  @Override
   public int bodyBytes() {
     return exchange.body().length();
   }

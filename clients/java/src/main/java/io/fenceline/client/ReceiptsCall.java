@@ -62,8 +62,8 @@ record ReceiptsCall(List<SingleRevoke> revokes) implements Call {
   }
 
   @Override
-  public boolean onlyWaits() {
-    return true;
+  public Kind kind() {
+    return Kind.WAIT;
   }
 
   @Override

@@ -44,15 +44,9 @@ record RevokeCall<T>(
     ifComplete.apply(range, document).ifPresent(revocation.complete()::complete);
   }
 
-  /** Access goes on until a revoke is accepted. After that, only its receipt is late. */
   @Override
-  public boolean isUrgent() {
-    return revocation.acceptance() == null;
-  }
-
-  @Override
-  public boolean onlyWaits() {
-    return !isUrgent();
+  public Kind kind() {
+    return revocation.acceptance() == null ? Kind.REVOKE : Kind.WAIT;
   }
 
   @Override

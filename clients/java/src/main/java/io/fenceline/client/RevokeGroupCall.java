@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * receipt.
  */
 final class RevokeGroupCall implements Call {
-  /** So many revokes of a group cost a node about as much as one call by itself. */
-  private static final int REVOKES_PER_CALL = 4;
-
   private final List<SingleRevoke> revokes;
   private final int bodyBytes;
 
@@ -52,7 +49,7 @@ final class RevokeGroupCall implements Call {
 
   private static Exchange encode(List<SingleRevoke> revokes) {
     return Exchange.post("/v1/calls", Bodies.group(revokes))
-        .asLine(ApiProtocol.CALL_REVOKES, 1 + (revokes.size() - 1) / REVOKES_PER_CALL);
+        .asLine(ApiProtocol.CALL_REVOKES, Exchange.weightOfGroup(revokes.size()));
   }
 
   @Override
@@ -179,8 +176,8 @@ final class RevokeGroupCall implements Call {
   }
 
   @Override
-  public boolean isUrgent() {
-    return true;
+  public Kind kind() {
+    return Kind.REVOKE;
   }
 
   @Override

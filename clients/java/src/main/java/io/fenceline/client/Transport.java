@@ -27,6 +27,16 @@ final class Transport implements AutoCloseable {
   private static final int MAX_OPEN = 60_000;
 
   /**
+   * At their widest, the windows hold 16,384 grouped revokes, which is the log's 100,000 a second
+   * for 160 ms, and 4,096 grants, which is the national peak for 1.3 s.
+   */
+  static final Lane.Limits QUICK =
+      new Lane.Limits(ClientTimings.SILENCE, 512, 4_096, MAX_OPEN, 32 << 20);
+
+  private static final Lane.Limits BULK =
+      new Lane.Limits(ClientTimings.BULK_SILENCE, 8, 8, 1_024, 128 << 20);
+
+  /**
    * Vert.x logs a warning here when a connection closes before it has been handed over, and so
    * before a handler can be set. That happens whenever a client is closed while it dials. The field
    * keeps the logger, and so its filter, from being collected.
@@ -56,11 +66,9 @@ final class Transport implements AutoCloseable {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     http = vertx.createHttpClient(options);
     Context quickLoop = newLoop();
-    quick =
-        lane(quickLoop, profile, new Lane.Limits(ClientTimings.SILENCE, 512, MAX_OPEN, 32 << 20));
+    quick = lane(quickLoop, profile, QUICK);
     revokes = new RevokeGatherer(quick, Scheduler.of(quickLoop), MAX_OPEN);
-    bulk =
-        lane(newLoop(), profile, new Lane.Limits(ClientTimings.BULK_SILENCE, 8, 1_024, 128 << 20));
+    bulk = lane(newLoop(), profile, BULK);
     quick.connect();
   }
 

@@ -19,7 +19,7 @@ class BalancerTest {
           (address, listener) -> (n1.healthy ? n1 : n2).connect(listener),
           List.of("balancer:1"),
           Duration.ofSeconds(30),
-          new Lane.Limits(ClientTimings.SILENCE, 8, 20, 1 << 20));
+          new Lane.Limits(ClientTimings.SILENCE, 8, 8, 20, 1 << 20));
 
   @BeforeEach
   void connect() {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 class ClientBacklogTest {
   private static final int PATIENCE_MILLIS = 15_000;
   private static final int FENCE_WAIT_MILLIS = 4_400;
-  private static final int WINDOW = 512;
   private static final int ELECTION_MILLIS = 280;
   private static final int REVOKES_PER_MILLI = 10;
   private static final int GRANTS_PER_MILLI = 3;
@@ -34,7 +33,7 @@ class ClientBacklogTest {
           (address, listener) -> (address.port() == 1 ? old : next).connect(listener),
           List.of("n1:1", "n2:2"),
           Duration.ofMillis(PATIENCE_MILLIS),
-          new Lane.Limits(ClientTimings.SILENCE, WINDOW, 60_000, 32 << 20));
+          Transport.QUICK);
   private RevokeGatherer gatherer = new RevokeGatherer(lane, time, 60_000);
   private final List<SingleRevoke> revokes = new ArrayList<>();
 

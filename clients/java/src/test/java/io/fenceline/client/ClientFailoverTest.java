@@ -32,7 +32,7 @@ class ClientFailoverTest {
           (address, listener) -> nodes.get(address.port() - 1).connect(listener),
           List.of("n1:1", "n2:2", "n3:3"),
           Duration.ofMillis(PATIENCE_MILLIS),
-          new Lane.Limits(ClientTimings.SILENCE, WINDOW, CAPACITY, 1 << 20));
+          new Lane.Limits(ClientTimings.SILENCE, WINDOW, WINDOW, CAPACITY, 1 << 20));
 
   @BeforeEach
   void connect() {

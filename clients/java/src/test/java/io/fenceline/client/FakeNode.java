@@ -17,6 +17,7 @@ final class FakeNode {
 
   boolean leads;
   boolean healthy = true;
+  boolean takesGrantGroups = true;
   List<String> withdrawn = List.of();
   int connects;
   int probes;
@@ -157,6 +158,11 @@ final class FakeNode {
     @Override
     public boolean hasRoom() {
       return true;
+    }
+
+    @Override
+    public boolean takesGrantGroups() {
+      return takesGrantGroups;
     }
 
     @Override

@@ -41,6 +41,11 @@ public final class ApiProtocol {
   /** The call that carries a grant with its idempotency key. */
   public static final String CALL_GRANT_ONCE = "grant-once";
 
+  /** The calls that carry a group of single grants with one idempotency key, and of lookups. */
+  public static final String CALL_GRANTS = "grants";
+
+  public static final String CALL_LOOKUPS = "lookups";
+
   /** On every reply: the calls that the node's streams take beyond those of release 0.4.0. */
   public static final String MORE_CALLS = "fenceline-more-calls";
 
@@ -54,7 +59,7 @@ public final class ApiProtocol {
 
   public static final String ONLY_NAMED = "named";
 
-  /** The most revokes in such a group. */
+  /** The most revokes, grants or lookups in a group. */
   public static final int MAX_GROUP = 64;
 
   /** The largest body of a single revoke, grant or lookup. */

@@ -11,9 +11,9 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node says about a group of single revokes on a call stream. The minimal form leaves out
- * what the caller can work out from its own request. Shared by the client and the server; not for
- * applications.
+ * What a node says about a group of single revokes or grants on a call stream. The minimal form
+ * leaves out what the caller can work out from its own request. Shared by the client and the
+ * server; not for applications.
  */
 public final class GroupReplies {
   /** In place of how many grants a target ended, if nothing that it covers was ever granted. */
@@ -148,6 +148,25 @@ public final class GroupReplies {
       asked = Objects.requireNonNullElse(asked, List.of());
     }
   }
+
+  /**
+   * The reply to a group of grants. It reads a batch's {@link Granted} too, which gives no reasons.
+   *
+   * @param tickets one for each grant, and null if it was refused
+   */
+  public record Grants(
+      List<@Nullable String> tickets,
+      List<Granted.End> ends,
+      List<Granted.Held> held,
+      List<Refused> refused) {
+    public Grants {
+      held = Objects.requireNonNullElse(held, List.of());
+      refused = Objects.requireNonNullElse(refused, List.of());
+    }
+  }
+
+  /** What the grant at this place in its group would have been told alone. */
+  public record Refused(int index, Problem problem) {}
 
   /** A receipt's own fields. */
   public record Alike(long id, Target target, int epoch, boolean known, @Nullable Integer ended) {}

@@ -60,6 +60,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -124,6 +125,7 @@ final class HttpApi implements AutoCloseable {
     issuers =
         new TrustedIssuers(
             service, CredentialRecords.authorityOf(keys.credential()), keys.tokens());
+    var grants = new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4)));
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, replies, pool("revoke-batches", 2), meters).all(),
@@ -131,7 +133,7 @@ final class HttpApi implements AutoCloseable {
                 new MonitorEndpoints(
                         node, service, history, credentials, meters, pool("monitor", 1))
                     .all(),
-                new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
+                grants.all(),
                 new ReceiptEndpoints(receipts, cosigning, queries).all(),
                 new RollCallEndpoints(receipts, cosigning, queries).all(),
                 new SearchEndpoints(receipts, pool("searches", 2)).all(),
@@ -154,8 +156,13 @@ final class HttpApi implements AutoCloseable {
             .toList();
     Access access = new Access(keys.tokens(), service, credentials, new AccessLog());
     var groups = new RevokeGroupEndpoint(log, replies, access, meters);
-    Endpoint calls =
-        new StreamEndpoint(plain, groups.endpoint(), groups.waits(), access, meters).endpoint();
+    Map<String, Endpoint> byWord =
+        Map.of(
+            ApiProtocol.CALL_REVOKES, groups.endpoint(),
+            ApiProtocol.CALL_RECEIPTS, groups.waits(),
+            ApiProtocol.CALL_GRANTS, grants.groups(),
+            ApiProtocol.CALL_LOOKUPS, grants.lookupGroups());
+    Endpoint calls = new StreamEndpoint(plain, byWord, access, meters).endpoint();
     Endpoint watch =
         new WatchEndpoint(history, access, pool("watch", 1), pool("watch-old", 1)).endpoint();
     List<Endpoint> endpoints = Stream.concat(Stream.of(calls, watch), plain.stream()).toList();

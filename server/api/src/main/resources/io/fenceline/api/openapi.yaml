@@ -148,6 +148,11 @@ paths:
         and is answered with the same `receipts` and `done`. A node that takes it names it in
         `fenceline-more-calls`.
 
+        `N grants KEY {"grants":[...]}` is a group of up to 64 single grants with one idempotency key, and
+        `N lookups {"grants":[...]}` one of lookups. Each acts as its batch does, within the limits of single calls.
+        The reply to `grants` has a batch's `tickets`, `ends` and `held`, and in `refused` the `index` and `problem`
+        of each grant that has no ticket. A node that takes them names them in `fenceline-more-calls`.
+
         With the header `Prefer: return=minimal`, an outcome may also have `next`. Its items stand for the
         request's next revokes, which are new and took the next ids. Each is `ended`, or -1 if nothing that
         the target covers was ever granted. A run may then also have `asked`, whose items are

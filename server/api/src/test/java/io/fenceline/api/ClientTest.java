@@ -152,8 +152,12 @@ class ClientTest {
   @Test
   void aNodeGetsNoMoreThanTheWindowOfCallsThatAreNotGrouped() throws Exception {
     FencelineClient client = cluster.client(profile);
+    // A grant that comes after a held withdrawal goes alone.
     var grants =
-        IntStream.range(0, 3_000).mapToObj(i -> client.grant(Grant.of("p" + i, "a", "s"))).toList();
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> new Grant(Targets.grant("p" + i, "a", "s"), 0, null, null, 7))
+            .map(client::grant)
+            .toList();
 
     Awaitility.await().until(() -> first.service().held.size() >= 512);
     Thread.sleep(500);

@@ -1,6 +1,7 @@
 package io.fenceline.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -13,12 +14,10 @@ import io.fenceline.api.endpoint.StaticFiles;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Problems;
 import io.fenceline.api.http.RequestKind;
-import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Grant;
 import io.fenceline.client.Problem;
-import io.fenceline.client.Targets;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.GrantState;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Instant;
@@ -146,10 +145,7 @@ class RefusalTest extends OnHeldNode {
     int revokes = RequestKind.REVOKE.maxOpen;
     int others = RequestKind.GRANT.maxOpen + RequestKind.QUERY.maxOpen;
     queueRevokes(revokes);
-    for (int left = RequestKind.GRANT.maxOpen; left > 0; left -= 512) {
-      FencelineClient client = cluster.client(cluster.files.profile());
-      IntStream.range(0, 512).forEach(_ -> client.grant(Grant.of("p", "a", "s")).isDone());
-    }
+    queueLines(RequestKind.GRANT.maxOpen, "grant " + GRANT);
     var _ =
         Stream.generate(() -> http.sendAsync("POST", "/v1/searches", "{}"))
             .limit(RequestKind.QUERY.maxOpen)
@@ -170,6 +166,19 @@ class RefusalTest extends OnHeldNode {
     Token other = cluster.files.issueToken("portal", Set.of(Role.GRANT));
     var _ = http.as(other.text()).sendAsync("POST", "/v1/grants", GRANT);
     await().until(() -> node.service().held.size() == revokes + others + 1);
+  }
+
+  @Test
+  void aGrantWhoseEndHasPassedCostsTheLogNoLookupUnlessItEndsALiveOne() throws Exception {
+    var reply = http.sendAsync("POST", "/v1/grants", GRANT);
+    Answer.Builder late = Answer.newBuilder();
+    late.addGrantsBuilder().setRefusal(GrantState.Refusal.REFUSAL_END_PASSED).setNotLive(true);
+
+    node.service().held.take().answer().complete(late.build());
+
+    await().until(() -> reply.isDone() || !node.service().held.isEmpty());
+    assertThat(node.service().held).isEmpty();
+    assertThat(reply.get().status()).isEqualTo(400);
   }
 
   @Test
@@ -263,12 +272,16 @@ class RefusalTest extends OnHeldNode {
   }
 
   /** One client keeps only so many revokes out, so this takes several. */
-  private void queueRevokes(int total) throws IOException {
-    for (int left = total - node.service().held.size(); left > 0; left -= 500) {
-      FencelineClient client = cluster.client(cluster.files.profile());
-      IntStream.range(0, Math.min(left, 500)).forEach(_ -> client.revoke(Targets.patient("p")));
-    }
+  private void queueRevokes(int total) {
+    queueLines(total, "revoke k {'patient':'p'}");
     await().until(() -> node.service().held.size() == total);
+  }
+
+  /** Each line is a call by itself, where the Java client would join them. */
+  private void queueLines(int count, String call) {
+    String lines =
+        IntStream.rangeClosed(1, count).mapToObj(i -> i + " " + call + "\n").collect(joining());
+    var _ = http.sendAsync("POST", "/v1/calls", lines);
   }
 
   private void answerSyncWithEvent(long event) throws InterruptedException {

@@ -65,7 +65,9 @@ record ConnectorHolds(LogClient log, Executor workers) {
 
   private Future<Answer> submit(
       ApiCall call, List<GrantItem> items, Supplier<Request.Builder> request) {
-    return items.size() == 1 ? log.submit(call, request.get()) : log.submit(call, workers, request);
+    return items.size() <= ApiProtocol.MAX_GROUP
+        ? log.submit(call, request.get())
+        : log.submit(call, workers, request);
   }
 
   private static boolean mayClose(ApiCall call, GrantItem item) {

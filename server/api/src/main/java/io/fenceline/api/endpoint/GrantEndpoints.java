@@ -19,8 +19,10 @@ import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.base.Texts;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
+import io.fenceline.client.GroupReplies;
 import io.fenceline.client.HeldBy;
 import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
@@ -41,6 +43,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,15 +70,55 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         Endpoint.of("POST /v1/lookups/batch", readers, RequestKind.GRANT_BATCH, this::lookUpBatch));
   }
 
+  /** Single grants that come as one line of a call stream, and are one request to the log. */
+  public Endpoint groups() {
+    return Endpoint.of(
+        "POST /v1/grants",
+        Set.of(Role.GRANT),
+        RequestKind.GRANT,
+        call ->
+            grant(call, body -> group(call, body, GRANT_WITH_EPOCH), GrantEndpoints::eachIssued));
+  }
+
+  public Endpoint lookupGroups() {
+    return Endpoint.of(
+        "POST /v1/lookups",
+        Set.of(Role.GRANT, Role.LOOKUP),
+        RequestKind.GRANT,
+        call ->
+            call.body()
+                .compose(body -> log.submit(call, lookups(group(call, body, GRANT))))
+                .map(answer -> Reply.json(Map.of("grants", states(answer)))));
+  }
+
+  private static List<GrantItem> group(ApiCall call, byte[] body, RequestReader.Shape shape) {
+    List<GrantItem> items = RequestReader.batch(body, "grants", shape);
+    if (items.size() > ApiProtocol.MAX_GROUP) {
+      throw INVALID.because("'grants' takes 1 to " + ApiProtocol.MAX_GROUP + " items");
+    }
+    call.countAsGroupOf(items.size());
+    return items;
+  }
+
   private Future<Reply> grant(ApiCall call) {
+    return grant(
+        call,
+        body -> List.of(RequestReader.one(body, GRANT_WITH_EPOCH)),
+        (items, answer) -> issued(items.getFirst(), answer));
+  }
+
+  private Future<Reply> grant(
+      ApiCall call,
+      Function<byte[], List<GrantItem>> reading,
+      BiFunction<List<GrantItem>, Answer, Reply> replying) {
     UnaryOperator<Request.Builder> once = LogClient.once(call);
     return call.body()
-        .map(body -> List.of(RequestReader.one(body, GRANT_WITH_EPOCH)))
+        .map(reading)
         .compose(items -> new HeldWithdrawals(log, workers).settle(call, items))
         .compose(items ->
             submit(call, items, once)
                 .compose(answer -> onceEnded(call, items, answer))
-                .map(answer -> issued(items.getFirst(), answer)));
+                .map(answer -> replying.apply(items, answer)));
   }
 
   private Future<Answer> submit(
@@ -90,6 +134,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     List<GrantItem> over =
         IntStream.range(0, items.size())
             .filter(i -> refusal(items.get(i), answer, i) == Refusal.REFUSAL_END_PASSED)
+            .filter(i -> !answer.getGrants(i).getNotLive())
             .mapToObj(items::get)
             .toList();
     return awaitEnded(call, over, answer, END_TRIES);
@@ -139,22 +184,37 @@ public record GrantEndpoints(LogClient log, Executor workers) {
 
   private static Reply issued(GrantItem item, Answer answer) {
     GrantState state = state(answer, 0);
-    if (state.ticket() != null) {
-      return Reply.json(state);
+    if (state.ticket() == null) {
+      throw whyRefused(item, answer, 0);
     }
-    Refusal refusal = refusal(item, answer, 0);
+    return Reply.json(state);
+  }
+
+  private static Reply eachIssued(List<GrantItem> items, Answer answer) {
+    Granted all = granted(answer, true);
+    List<GroupReplies.Refused> refused =
+        all.conflicts().stream()
+            .map(Granted.Conflict::index)
+            .map(i -> new GroupReplies.Refused(i, whyRefused(items.get(i), answer, i).problem()))
+            .toList();
+    return Reply.json(new GroupReplies.Grants(all.tickets(), all.ends(), all.held(), refused));
+  }
+
+  private static FencelineException whyRefused(GrantItem item, Answer answer, int index) {
+    GrantState state = state(answer, index);
+    Refusal refusal = refusal(item, answer, index);
     if (refusal == Refusal.REFUSAL_HELD) {
       HeldBy hold = requireNonNull(state.hold());
-      throw HELD.under(hold, whyHeld(hold, answer.getRepeated()));
+      return HELD.under(hold, whyHeld(hold, answer.getRepeated()));
     }
     if (refusal == Refusal.REFUSAL_USED_UP) {
-      throw EPOCH_MISMATCH.atEpoch(
+      return EPOCH_MISMATCH.atEpoch(
           state.epoch(), "the grant has been revoked too often to be given again");
     }
     if (refusal == Refusal.REFUSAL_END_PASSED) {
-      throw INVALID.because("the grant's end has passed by the cluster's time");
+      return INVALID.because("the grant's end has passed by the cluster's time");
     }
-    throw EPOCH_MISMATCH.atEpoch(
+    return EPOCH_MISMATCH.atEpoch(
         state.epoch(),
         "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
             .formatted(state.epoch()));

@@ -187,7 +187,7 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
 
   private Future<Receipt> receipt(ApiCall call, Answer answer, long id, int waitMillis) {
     // If too many are waiting, the request still stands, and the reply says that it is pending.
-    int allowedMillis = call.tryToWait() ? waitMillis : 0;
+    int allowedMillis = call.tryToWait(1) ? waitMillis : 0;
     return receipts
         .held(call, answer.getEvent())
         .compose(_ -> receipts.exists(call, id))

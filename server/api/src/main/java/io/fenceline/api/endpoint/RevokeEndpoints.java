@@ -221,7 +221,7 @@ public record RevokeEndpoints(
       var _ = completion.thenRun(() -> meters.completed(first, call.elapsedNanos()));
     }
     // If too many are waiting, the revoke still stands, and the reply says that it is pending.
-    int allowedMillis = keepPermit || call.tryToWait() ? waitMillis : 0;
+    int allowedMillis = keepPermit || call.tryToWait(1) ? waitMillis : 0;
     return receipts
         .heldIfRepeated(call, accepted.repeated(), answer.getEvent())
         .compose(_ -> HistoryReader.within(call, allowedMillis, completion));

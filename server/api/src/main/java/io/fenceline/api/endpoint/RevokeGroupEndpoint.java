@@ -73,7 +73,7 @@ public record RevokeGroupEndpoint(
     return call.body()
         .compose(body -> {
           List<RevokeRequest> revokes = RequestReader.group(body);
-          call.countAs(revokes.size());
+          call.countAsGroupOf(revokes.size());
           if (!call.tryToHold((long) BYTES_PER_REVOKE * revokes.size())) {
             throw call.noMemory();
           }
@@ -157,7 +157,7 @@ public record RevokeGroupEndpoint(
 
     /** If too many are waiting, the revokes still stand, and the caller asks again. */
     Future<Reply> start(long event) {
-      int waitMillis = call.tryToWait() ? call.parameters().waitMillis() : 0;
+      int waitMillis = call.tryToWait(open.size()) ? call.parameters().waitMillis() : 0;
       endNanos = System.nanoTime() + MILLISECONDS.toNanos(waitMillis);
       return api.receipts.heldIfRepeated(call, !repeated.isEmpty(), event).compose(_ -> next());
     }

@@ -23,6 +23,9 @@ public final class ApiCall {
   /** A body is also held as parsed items, as a log entry and as that entry decoded. */
   private static final int COPIES_OF_A_BODY = 4;
 
+  /** So many members of a group take no more of the node's time than a call that comes alone. */
+  private static final int MEMBERS_PER_PERMIT = 8;
+
   private final CallTransport transport;
   private final Context loop;
   private final @Nullable Token token;
@@ -218,7 +221,12 @@ public final class ApiCall {
     return FairPool.charging(caller, workers);
   }
 
-  /** Takes a permit for each revoke of a group, or throws if there are none. */
+  /** Takes the permits of a group with so many members, or throws if there are none. */
+  public void countAsGroupOf(int members) {
+    countAs(Math.ceilDiv(members, MEMBERS_PER_PERMIT));
+  }
+
+  /** Takes as many permits as so many calls would, or throws if there are none. */
   public void countAs(int calls) {
     admission.enter(ownPermits, kind, calls - permits);
     permits = calls;
@@ -231,12 +239,13 @@ public final class ApiCall {
     moveTo(next, other);
   }
 
-  /** Gives up this request's permit for one among those that wait, if there is one. */
-  public boolean tryToWait() {
+  /** Gives up this request's permits for so many among those that wait, if there are any. */
+  public boolean tryToWait(int count) {
     Shares.Account waits = admission.of(caller, RequestKind.WAIT);
-    boolean taken = waits.tryTake(permits);
+    boolean taken = waits.tryTake(count);
     if (taken) {
       moveTo(waits, RequestKind.WAIT);
+      permits = count;
     }
     return taken;
   }

@@ -46,8 +46,7 @@ public record Dispatcher(
     request
         .response()
         .putHeader(ApiProtocol.LEADS, Boolean.toString(access.service().leads()))
-        .putHeader(
-            ApiProtocol.MORE_CALLS, ApiProtocol.CALL_GRANT_ONCE + ", " + ApiProtocol.CALL_RECEIPTS)
+        .putHeader(ApiProtocol.MORE_CALLS, StreamEndpoint.MORE_CALLS)
         .putHeader("cache-control", "no-store");
     String label = NO_ENDPOINT;
     try {

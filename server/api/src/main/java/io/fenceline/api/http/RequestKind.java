@@ -8,6 +8,7 @@ import java.util.Locale;
 
 /** The kinds of request. Each has its own limits, so that no kind can crowd out another. */
 public enum RequestKind {
+  /** Eight revokes of a group count as one, which makes the log's 100,000 a second for 0.3 s. */
   REVOKE(4_096, RequestKind.SMALL, 20),
   REVOKE_BATCH(16, RequestKind.LARGE, 50),
   /** Following a revoke: reading its compact receipt. */
@@ -16,7 +17,8 @@ public enum RequestKind {
   WAIT(65_536, 0, 250),
   /** Each call on a stream takes a permit of its own kind as well. */
   STREAM(16_384, 0, 100),
-  GRANT(1_024, RequestKind.SMALL, 100),
+  /** The national peak's 3,000 a second, for over a second. */
+  GRANT(4_096, RequestKind.SMALL, 100),
   GRANT_BATCH(16, RequestKind.LARGE, 50),
   /** Bulk revokes and Consents' withdrawals need these before they can revoke. */
   RECORDS(16, RequestKind.LARGE, 50),

@@ -3,6 +3,7 @@ package io.fenceline.api.http;
 import io.fenceline.api.Role;
 import io.fenceline.client.ApiProtocol;
 import io.vertx.core.Future;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,30 +11,34 @@ import java.util.function.Function;
 
 /** Call streams, whose lines go through the same access, admission and handlers as requests do. */
 public final class StreamEndpoint {
-  static final String REVOKE = "revoke";
+  private static final String REVOKE = "revoke";
 
-  private final Map<String, Endpoint> byWord;
+  /** The calls whose word is followed by an idempotency key. */
+  static final Set<String> KEYED =
+      Set.of(REVOKE, ApiProtocol.CALL_GRANT_ONCE, ApiProtocol.CALL_GRANTS);
+
+  static final String MORE_CALLS =
+      String.join(
+          ", ",
+          ApiProtocol.CALL_GRANT_ONCE,
+          ApiProtocol.CALL_RECEIPTS,
+          ApiProtocol.CALL_GRANTS,
+          ApiProtocol.CALL_LOOKUPS);
+
+  private final Map<String, Endpoint> byWord = new HashMap<>();
   private final Access access;
   private final ApiMeters meters;
 
+  /** Takes the plain endpoints, and by their words those that only lines reach. */
   public StreamEndpoint(
-      List<Endpoint> others, Endpoint groups, Endpoint waits, Access access, ApiMeters meters) {
+      List<Endpoint> plain, Map<String, Endpoint> groups, Access access, ApiMeters meters) {
     Function<String, Endpoint> at =
-        path -> others.stream().filter(each -> each.path().equals(path)).findAny().orElseThrow();
-    this.byWord =
-        Map.of(
-            REVOKE,
-            at.apply("/v1/revokes"),
-            ApiProtocol.CALL_REVOKES,
-            groups,
-            ApiProtocol.CALL_RECEIPTS,
-            waits,
-            "grant",
-            at.apply("/v1/grants"),
-            ApiProtocol.CALL_GRANT_ONCE,
-            at.apply("/v1/grants"),
-            "lookup",
-            at.apply("/v1/lookups"));
+        path -> plain.stream().filter(each -> each.path().equals(path)).findAny().orElseThrow();
+    byWord.putAll(groups);
+    byWord.put(REVOKE, at.apply("/v1/revokes"));
+    byWord.put("grant", at.apply("/v1/grants"));
+    byWord.put(ApiProtocol.CALL_GRANT_ONCE, at.apply("/v1/grants"));
+    byWord.put("lookup", at.apply("/v1/lookups"));
     this.access = access;
     this.meters = meters;
   }
@@ -50,7 +55,7 @@ public final class StreamEndpoint {
     Endpoint endpoint = byWord.get(word);
     if (endpoint == null) {
       throw new IllegalArgumentException(
-          "a call is revoke, revokes, receipts, grant, grant-once or lookup");
+          "a call is revoke, revokes, receipts, grant, grant-once, grants, lookup or lookups");
     }
     return endpoint;
   }

@@ -93,8 +93,7 @@ final class StreamSession {
     long number = line.number();
     String word = line.word();
     Endpoint endpoint = endpoints.named(word);
-    boolean keyed = word.equals(StreamEndpoint.REVOKE) || word.equals(ApiProtocol.CALL_GRANT_ONCE);
-    String key = keyed ? line.word() : null;
+    String key = StreamEndpoint.KEYED.contains(word) ? line.word() : null;
     open++;
     endpoints
         .run(opening, endpoint, new Streamed(number, endpoint.path(), key, line.rest()))

@@ -266,7 +266,8 @@ final class Grants {
   }
 
   private static GrantState.Builder refused(GrantState state, Refusal why) {
-    return state.toBuilder().clearTicket().clearEndsMicros().setRefusal(why);
+    boolean notLive = why == Refusal.REFUSAL_END_PASSED && state.getTicket().isEmpty();
+    return state.toBuilder().clearTicket().clearEndsMicros().setRefusal(why).setNotLive(notLive);
   }
 
   private void requireNoMoveUndone(Patients patients, List<GrantItem> items, Moment ordered)

@@ -1,0 +1,144 @@
+package io.fenceline.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * How much of one kind of call a node may have unanswered, in the unit of {@link Exchange#weight}.
+ *
+ * <p>A window must hold the rate times the delay, and both differ a hundredfold between logs. So it
+ * doubles in each round trip while answers come about as fast as they ever do. Once they come
+ * later, more calls would only queue at the node, in front of other callers, and it narrows again.
+ * journal/windows-by-rate-and-delay.md has the figures.
+ */
+final class Window {
+  /** A refusal leaves at least this part of the usual size. */
+  private static final int NARROWEST_PART = 8;
+
+  /** For so long after a refusal it grows slowly, since the node would refuse the growth. */
+  private static final long WARY_NANOS = SECONDS.toNanos(1);
+
+  private static final int WARY_GROWTH_PART = 8;
+
+  /** Late answers halve it in a round trip at most. */
+  private static final double STEEPEST_FALL = -0.5;
+
+  /** The quickest answer is remembered for between once and twice this, since paths change. */
+  private static final long MEMORY_NANOS = SECONDS.toNanos(5);
+
+  /** A kind that gathers sends about so many lines in a round trip, unless they are full. */
+  private static final int LINES_PER_ROUND_TRIP = 8;
+
+  private static final long LONGEST_GATHERING_NANOS = MILLISECONDS.toNanos(10);
+  private static final long UNKNOWN_NANOS = Long.MAX_VALUE;
+
+  private final int usual;
+  private final int widest;
+  private final long slackNanos;
+  private double size;
+  private int unanswered;
+  private long lastSentNanos;
+  private long pausedUntilNanos;
+  private long waryUntilNanos;
+  private long forgetNanos;
+  private long quickestNanos = UNKNOWN_NANOS;
+  private long quickestBeforeNanos = UNKNOWN_NANOS;
+
+  /**
+   * Makes a window of the usual size. If that is also its widest, it never changes or pauses.
+   *
+   * @param slackMillis how much later than the quickest an answer may come, and still widen it
+   */
+  Window(int usual, int widest, long slackMillis, long nowNanos) {
+    this.usual = usual;
+    this.widest = widest;
+    this.slackNanos = MILLISECONDS.toNanos(slackMillis);
+    restart(nowNanos);
+  }
+
+  static Window fixed(int size, long nowNanos) {
+    return new Window(size, size, 1, nowNanos);
+  }
+
+  /** Forgets what it has learnt of the node. */
+  void restart(long nowNanos) {
+    size = usual;
+    pausedUntilNanos = nowNanos;
+    waryUntilNanos = nowNanos;
+    forgetNanos = nowNanos + MEMORY_NANOS;
+    quickestNanos = UNKNOWN_NANOS;
+    quickestBeforeNanos = UNKNOWN_NANOS;
+  }
+
+  /** The same, and leaves the node's first round trips to other kinds. */
+  void restartNarrow(long nowNanos) {
+    restart(nowNanos);
+    narrowTo(0);
+  }
+
+  boolean hasRoom(long nowNanos) {
+    return unanswered < size && nowNanos - pausedUntilNanos >= 0;
+  }
+
+  /**
+   * How long the next call should wait for company. That costs a sixteenth of a round trip on
+   * average, and nothing for a caller that has few calls open.
+   */
+  long nanosToGather(long nowNanos) {
+    long restNanos = Math.min(LONGEST_GATHERING_NANOS, quickest() / LINES_PER_ROUND_TRIP);
+    return unanswered < LINES_PER_ROUND_TRIP ? 0 : lastSentNanos + restNanos - nowNanos;
+  }
+
+  private long quickest() {
+    return Math.min(quickestNanos, quickestBeforeNanos);
+  }
+
+  void sent(int weight, long nowNanos) {
+    unanswered += weight;
+    lastSentNanos = nowNanos;
+  }
+
+  /** A reply has begun, or its exchange has failed. */
+  void freed(int weight) {
+    unanswered -= weight;
+    assert unanswered >= 0 : "a request was answered twice";
+  }
+
+  /** The node has done a call's work, and so has room for more. */
+  void served(int weight, long sentNanos, long nowNanos) {
+    long tookNanos = nowNanos - sentNanos;
+    pausedUntilNanos = nowNanos;
+    if (nowNanos - forgetNanos >= 0) {
+      forgetNanos = nowNanos + MEMORY_NANOS;
+      quickestBeforeNanos = quickestNanos;
+      quickestNanos = UNKNOWN_NANOS;
+    }
+    quickestNanos = Math.min(quickestNanos, tookNanos);
+    // It answers for a round trip ago, so it eases off on the way to the slack, or would overshoot.
+    double headroom = size < usual ? 1 : 1 - (double) (tookNanos - quickest()) / slackNanos;
+    if (headroom < 0) {
+      size = Math.max(usual, size + weight * Math.max(headroom, STEEPEST_FALL));
+    } else {
+      boolean wary = nowNanos - waryUntilNanos < 0;
+      size = Math.min(widest, size + weight * headroom / (wary ? WARY_GROWTH_PART : 1));
+    }
+  }
+
+  /**
+   * The node has no room for more than it still holds. Nothing goes until it serves one of those or
+   * its hint has passed, so a backlog costs it no refusals.
+   */
+  void refused(long hintMillis, long nowNanos) {
+    if (usual < widest) {
+      narrowTo(unanswered);
+      pausedUntilNanos = nowNanos + MILLISECONDS.toNanos(hintMillis);
+      waryUntilNanos = nowNanos + WARY_NANOS;
+    }
+  }
+
+  private void narrowTo(int held) {
+    if (usual < widest) {
+      size = Math.min(size, Math.max(held, Math.max(1, usual / NARROWEST_PART)));
+    }
+  }
+}

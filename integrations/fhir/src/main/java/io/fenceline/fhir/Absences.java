@@ -124,7 +124,7 @@ final class Absences {
    */
   private boolean isLacking(Consent consent, Target grant) {
     if (facts.source() != SourceFacts.Source.WHOLE
-        || change.given().isEmpty()
+        || (change.given().isEmpty() && !export.vanished().contains(consent.id()))
         || (export.began() == null && export.showsDeletions())) {
       return false;
     }

@@ -1,5 +1,7 @@
 package io.fenceline.fhir;
 
+import static java.util.function.Predicate.not;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Recovered;
@@ -110,13 +112,25 @@ public final class ConsentBatch {
   public void apply(FencelineClient client, Set<Option> options, Executor threads) {
     Reconciler.Mode mode =
         options.contains(Option.DRY_RUN) ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
+    Export export = export(options);
+    Roster roster =
+        source(options) == SourceFacts.Source.WHOLE
+                && !options.contains(Option.OVERRULE)
+                && !pages.areForSomePatients()
+                && !showsDeletions
+            ? new Roster(client, versions, export.began(), threads)
+            : new Roster(client, List.of(), null, threads);
+    if (roster.lacksMost() && export.began() != null) {
+      outcome.unmet(
+          new Outcome.Unmet("the export", Outcome.Kind.DOUBTFUL, null, Roster.LACKS_MOST));
+    }
     SourceFacts facts =
         new SourceFacts(
             (id, grant) -> options.contains(Option.EXTEND),
             id -> options.contains(Option.OVERRULE),
             source(options),
             options.contains(Option.RELEASE),
-            export(options));
+            export.with(unseenSince(client, export), roster.vanished()));
     if (facts.source() == SourceFacts.Source.LACKS_PAGES) {
       outcome.unmet(new Outcome.Unmet("the Bundles", Outcome.Kind.DOUBTFUL, null, LACKS_A_PAGE));
     }
@@ -128,7 +142,36 @@ public final class ConsentBatch {
         && !pages.areForSomePatients()) {
       reconciler.settleEveryHold();
     }
+    reconciler.visit(roster.patientsOfVanished());
     reconciler.run(versions, threads);
+    if (mode == Reconciler.Mode.APPLY) {
+      roster.save();
+    }
+  }
+
+  private Instant unseenSince(FencelineClient client, Export export) {
+    Map<String, Instant> rewritten = new LinkedHashMap<>();
+    for (Given given : versions) {
+      Consent one = given.consent();
+      if (!showsDeletions
+          && !one.id().isEmpty()
+          && !one.permits().isEmpty()
+          && one.version().number() != 1
+          && export.mayOverlap(one.version())) {
+        rewritten.put(one.id(), one.decided().first());
+      }
+    }
+    Batches.untilDone(
+        rewritten.keySet(),
+        Runnable::run,
+        some -> {
+          IdRecord.store(client).read(some).stream()
+              .filter(known ->
+                  known.value().patients().values().stream().anyMatch(not(export::mayOverlap)))
+              .forEach(known -> rewritten.remove(known.name()));
+          return Set.of();
+        });
+    return rewritten.values().stream().min(Instant::compareTo).orElse(Instant.MAX);
   }
 
   private Export export(Set<Option> options) {
@@ -145,7 +188,14 @@ public final class ConsentBatch {
     Predicate<String> covers =
         overrules || !pages.areForSomePatients() ? patient -> true : named::contains;
     return new Export(
-        began(), exported != null, newest, pages.areSeveral(), showsDeletions, covers);
+        began(),
+        exported != null,
+        newest,
+        pages.areSeveral(),
+        showsDeletions,
+        covers,
+        Instant.MAX,
+        Set.of());
   }
 
   private SourceFacts.Source source(Set<Option> options) {

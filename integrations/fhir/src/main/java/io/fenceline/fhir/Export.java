@@ -2,6 +2,7 @@ package io.fenceline.fhir;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param isPaged whether they were read in several requests, between which the server took writes
  * @param showsDeletions whether they list deletions, as a history does
  * @param covers whether they were asked for all of that patient's Consents
+ * @param unseenSince the earliest date of a permit that was rewritten while it ran, and that no
+ *     load had shown before. That may have been any patient's when the export began.
+ * @param vanished the ids of the permits that the {@link Roster} has and it lacks
  */
 record Export(
     @Nullable Instant began,
@@ -21,8 +25,11 @@ record Export(
     Instant newest,
     boolean isPaged,
     boolean showsDeletions,
-    Predicate<String> covers) {
-  static final Export NONE = new Export(null, false, Instant.EPOCH, false, false, patient -> true);
+    Predicate<String> covers,
+    Instant unseenSince,
+    Set<String> vanished) {
+  static final Export NONE =
+      new Export(null, false, Instant.EPOCH, false, false, patient -> true, Instant.MAX, Set.of());
 
   /** As far as a clock is ahead if it takes its local time for UTC. */
   private static final Duration CLOCK_DOUBT = Duration.ofHours(14);
@@ -53,7 +60,18 @@ record Export(
    * is.
    */
   Export asOld(Version version) {
-    return new Export(began, isSworn, version.written(), isPaged, showsDeletions, covers);
+    return new Export(
+        began, isSworn, version.written(), isPaged, showsDeletions, covers, unseenSince, vanished);
+  }
+
+  /** With what the log's records add to the files. */
+  Export with(Instant unseen, Set<String> lacking) {
+    return new Export(began, isSworn, newest, isPaged, showsDeletions, covers, unseen, lacking);
+  }
+
+  /** Whether a write during the export may have hidden what was written with this version. */
+  boolean mayLackRestOf(Version version) {
+    return mayOverlap(version) || !version.written().isBefore(unseenSince);
   }
 
   /**

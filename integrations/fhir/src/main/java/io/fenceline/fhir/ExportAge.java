@@ -160,7 +160,7 @@ final class ExportAge {
    * to be deleted.
    */
   private boolean provesNothingOf(String id) {
-    return entries(id).map(Consent::version).anyMatch(facts.export()::mayOverlap)
+    return entries(id).map(Consent::version).anyMatch(facts.export()::mayLackRestOf)
         || (plan.change.given().isEmpty() && !entries(id).allMatch(this::isDeleted));
   }
 

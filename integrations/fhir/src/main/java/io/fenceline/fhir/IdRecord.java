@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,12 @@ record IdRecord(
         .flatMap(known -> Stream.ofNullable(known == null ? null : known.updated()))
         .max(Instant::compareTo)
         .orElse(Instant.EPOCH);
+  }
+
+  /** Those of whom no later version is known to have taken the Consent. */
+  Stream<String> standingPatients() {
+    return patients.keySet().stream()
+        .filter(one -> !hasLaterThan(Objects.requireNonNull(patients.get(one))));
   }
 
   boolean hasLaterThan(Version version) {

@@ -54,6 +54,7 @@ final class Pauses {
     doubts.denials().forEach((id, one) -> ofRefusal(one, Optional.ofNullable(refusedAt.get(id))));
     plan.givers.forEach(this::ofRestampedPermit);
     plan.givers.forEach(this::ofSuccessor);
+    plan.givers.forEach(this::ofOverlap);
     plan.givers.forEach(this::ofMissedPermits);
     ofFormerNames();
     doubts.pauses().stream()
@@ -119,7 +120,7 @@ final class Pauses {
     if (known.isPresent()) {
       boolean isSettled = source == SourceFacts.Source.WHOLE && !plan.age.isTooOldFor(grant);
       if (known.get().stands() && !isSettled) {
-        all.put(known.get(), Optional.empty());
+        all.put(bridged(known.get()), Optional.empty());
       }
     } else if (by.isPresent()
         && source == SourceFacts.Source.PERHAPS_A_PART
@@ -127,17 +128,74 @@ final class Pauses {
       Instant decided = plan.change.withdrawal(by.get(), grant).decided();
       // Of a deletion that states no time, it is known only that it came before this load.
       Instant latest = decided.equals(Instant.EPOCH) ? plan.change.now() : decided;
-      ask(Kind.WITHDRAWN, grant, by.get(), latest);
+      ask(
+          Kind.WITHDRAWN,
+          grant,
+          by.get(),
+          Bridges.endOf(plan, grant, latest, one -> !one.id().equals(by.get().id())));
     }
   }
 
+  /**
+   * A permit that is dated after a held withdrawal is a new consent, unless the files show that the
+   * withdrawn Consent had a replacement, or lack a page that may.
+   */
   private void ofSuccessor(Target grant, List<Wanted> givers) {
     onRecord(Kind.WITHDRAWN, grant)
         .filter(withdrawal -> givers.stream().noneMatch(one -> replaces(one.consent(), withdrawal)))
+        .filter(withdrawal -> bridged(withdrawal).equals(withdrawal))
         .forEach(withdrawal -> {
           all.put(withdrawal, Optional.empty());
-          givenAnew.add(grant);
+          if (plan.facts.source() != SourceFacts.Source.LACKS_PAGES) {
+            givenAnew.add(grant);
+          }
         });
+  }
+
+  /**
+   * It counts only what this run learns, since a later version may stamp an old withdrawal anew.
+   */
+  private Pause bridged(Pause withdrawal) {
+    Target grant = withdrawal.grant();
+    Instant withdrawn = timeOf(withdrawal);
+    Instant end =
+        Bridges.endOf(
+            plan,
+            grant,
+            withdrawn,
+            one -> !one.id().equals(withdrawal.id()) && plan.isNew(one, grant));
+    return end.equals(withdrawn) ? withdrawal : withdrawal.dated(end);
+  }
+
+  /**
+   * A withdrawal that was written while the export ran may have come with that of an older permit,
+   * which had been read by then. A later export tells.
+   */
+  private void ofOverlap(Target grant, List<Wanted> givers) {
+    Export export = plan.facts.export();
+    boolean isRead = givers.stream().map(Wanted::consent).anyMatch(plan.findings::isOfThisRun);
+    for (Consent taker : plan.inEffect) {
+      if (!taker.withdrawn().contains(grant)
+          || !held.isLive(grant)
+          || !givers.stream()
+              .allMatch(
+                  one -> one.consent().version().written().isBefore(taker.decided().first()))) {
+        continue;
+      }
+      boolean overlaps = export.mayOverlap(taker.version());
+      boolean isSettled =
+          isRead
+              && (!plan.isOfFiles()
+                  || plan.facts.releases()
+                  || (!overlaps && !export.asOf().isBefore(taker.version().written())));
+      Optional<Pause> known =
+          onRecord(Kind.LACKS_PAGE, grant).filter(one -> one.id().equals(taker.id())).findAny();
+      if (known.isPresent() && !isSettled) {
+        all.put(known.get(), placeOf(taker));
+      } else if (!isSettled && isRead && overlaps && plan.change.advances(taker.id())) {
+        ask(Kind.LACKS_PAGE, grant, taker, plan.change.now());
+      }
+    }
   }
 
   /** A permit that ends sooner is not enough, since the grant would outlast it. */
@@ -191,10 +249,13 @@ final class Pauses {
   }
 
   private boolean replaces(Consent permit, Pause withdrawal) {
-    // An earlier release left the hold of a deletion undated, and placed it as it loaded that.
-    Instant withdrawn =
-        withdrawal.dated().equals(Instant.EPOCH) ? held.placed(withdrawal) : withdrawal.dated();
-    return !permit.id().equals(withdrawal.id()) && !permit.decided().first().isAfter(withdrawn);
+    return !permit.id().equals(withdrawal.id())
+        && !permit.decided().first().isAfter(timeOf(withdrawal));
+  }
+
+  /** An earlier release left the hold of a deletion undated, and placed it as it loaded that. */
+  private Instant timeOf(Pause withdrawal) {
+    return withdrawal.dated().equals(Instant.EPOCH) ? held.placed(withdrawal) : withdrawal.dated();
   }
 
   /**

@@ -129,7 +129,7 @@ final class Reconciler {
   /** The patients who got a grant during this run, which is thus no longer their newest word. */
   private final Set<String> overtaken = ConcurrentHashMap.newKeySet();
 
-  private final Set<String> awaitingAnExport = new HashSet<>();
+  private final Set<String> toVisit = new HashSet<>();
 
   /** The ids of open writes that are known to be rolled back. */
   private final Set<String> forgotten = new HashSet<>();
@@ -167,7 +167,12 @@ final class Reconciler {
    * Has {@link #run} also settle the holds of patients of whom a whole export has no Consent left.
    */
   void settleEveryHold() {
-    awaitingAnExport.addAll(keeper.patientsAwaitingAnExport());
+    visit(keeper.patientsAwaitingAnExport());
+  }
+
+  /** Has {@link #run} plan for these patients too, even if it has no Consent of theirs. */
+  void visit(Set<String> some) {
+    toVisit.addAll(some);
   }
 
   /** Returns once the log has accepted every change. */
@@ -181,7 +186,7 @@ final class Reconciler {
     untilDone(byId.keySet(), threads, some -> findPatients(some, byId, named));
     Map<String, List<Given>> byPatient = group(named, Consent::patient);
     refusedDenials.keySet().forEach(patient -> byPatient.putIfAbsent(patient, List.of()));
-    awaitingAnExport.forEach(patient -> byPatient.putIfAbsent(patient, List.of()));
+    toVisit.forEach(patient -> byPatient.putIfAbsent(patient, List.of()));
     untilDone(byPatient.keySet(), threads, some -> reconcile(some, byPatient));
     outcome.finished();
     untilDone(unfinished.keySet(), threads, this::markFinished);

@@ -32,7 +32,7 @@ record SourceFacts(
   boolean mayLackRestOf(Version version) {
     return source == Source.PERHAPS_A_PART
         || source == Source.LACKS_PAGES
-        || export.mayOverlap(version);
+        || export.mayLackRestOf(version);
   }
 
   /**

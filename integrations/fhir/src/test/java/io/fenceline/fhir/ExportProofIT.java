@@ -10,6 +10,7 @@ import io.fenceline.fhir.ConsentBatch.Option;
 import io.fenceline.receipt.Target;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -258,6 +259,116 @@ class ExportProofIT extends OnePatient {
     assertThat(usable()).isEmpty();
     Load.with(client, Set.of(Option.WHOLE, Option.RELEASE), ending);
     assertThat(await(client.lookUp(coach))).isEqualTo(made);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"with the last", "before the last", "before the first"})
+  void replacementsThatNoLoadShowedActiveCostNoTicket(String when) {
+    load(permit(1));
+    GrantState before = state();
+    if (when.equals("before the first")) {
+      loadPart(withdrawal(3), withdrawal(2));
+    }
+    loadPart(withdrawal(1));
+    if (when.equals("before the last")) {
+      loadPart(withdrawal(3), withdrawal(2));
+    }
+    assertThat(usable()).isEmpty();
+    loadPart(withdrawal(3), withdrawal(2), permit(4));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConsentAfterTheEndOfAHeldChainGetsANewTicket(boolean isBroken) {
+    load(permit(1));
+    loadPart(withdrawal(1));
+    if (!isBroken) {
+      loadPart(withdrawal(2));
+    }
+    loadPart(withdrawal(4), permit(5));
+    assertThat(state().epoch()).isEqualTo(1);
+    assertThat(usable()).containsExactly(diary);
+  }
+
+  @Test
+  void aLaterConsentBesideAMissingPageLeavesTheHoldToTheRest() {
+    load(permit(1));
+    GrantState before = state();
+    loadPart(withdrawal(1));
+    loadPart(link(Samples.page("Consent", 3, permit(3)), "next", "Consent?page=2"));
+    assertThat(usable()).isEmpty();
+    load(withdrawal(1), withdrawal(2), permit(3));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUnseenConsentThatChangedDuringAnExportMayHaveBeenTheReplacement(boolean wasSeen) {
+    ObjectNode first = strangers("c2", dated(2), meta(1, 2));
+    load(wasSeen ? new JsonNode[] {permit(1), first} : new JsonNode[] {permit(1)});
+    ObjectNode corrected = strangers("c2", dated(2), meta(2, 4));
+    Load.exportedAt(client, day(3), withdrawal(1), corrected);
+    assertThat(usable()).isEmpty();
+    assertThat(state().epoch()).isEqualTo(wasSeen ? 1 : 0);
+    Load.exportedAt(client, day(5), withdrawal(1), corrected);
+    assertThat(state()).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void aWithdrawalDuringAnExportHoldsWhatAnOlderPermitInItGivesUntilTheNext() {
+    load(permit(1));
+    GrantState before = state();
+    for (int run = 0; run < 2; run++) {
+      Load.exportedAt(client, day(3).minusSeconds(10), permit(1), withdrawal(2));
+      assertThat(usable()).isEmpty();
+    }
+    Load.exportedAt(client, day(4), permit(1), withdrawal(2));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPatientsOnlyConsentIsMissedByAnExportThatHasNothingOfHers(boolean wasDeleted) {
+    JsonNode other = strangers("other", dated(1), meta(1, 1));
+    load(permit(1), other);
+    GrantState before = state();
+    Load.exportedAt(client, day(1).minusSeconds(10), other);
+    Load.exportedAt(client, day(2), strangers("tenant", dated(1), meta(1, 1)));
+    assertThat(usable()).as("after an older export, and another tenant's").containsExactly(diary);
+    assertThat(Load.exportedAt(client, day(2), other).holds).hasSize(1);
+    Load.exportedAt(client, day(3), other);
+    assertThat(usable()).isEmpty();
+    assertThat(state().epoch()).isZero();
+    if (wasDeleted) {
+      client.revoke(diary).await();
+      Load.exportedAt(client, day(1).plusSeconds(10), permit(1), other);
+      assertThat(usable()).isEmpty();
+    } else {
+      Load.exportedAt(client, day(4), permit(1), other);
+      assertThat(state()).isEqualTo(before);
+      Load.exportedAt(client, day(5), other);
+      assertThat(usable()).as("once it is missed again").isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 59})
+  void anExportThatLacksMostPatientsHoldsNoneOfThem(int left) {
+    List<JsonNode> all = new ArrayList<>();
+    for (int i = 0; i < 120; i++) {
+      all.add(strangers("n" + (1_000 + i), dated(1), meta(1, 1)));
+    }
+    load(all.toArray(JsonNode[]::new));
+    Load load = Load.exportedAt(client, day(2), all.subList(0, left).toArray(JsonNode[]::new));
+    assertThat(load.holds).hasSize(left == 60 ? 60 : 0);
+    assertThat(load.notes).isEqualTo(left == 60 ? List.of() : List.of(Roster.LACKS_MOST));
+  }
+
+  private ObjectNode strangers(String id, String... changes) {
+    ObjectNode consent = consent(id, changes);
+    consent.putObject("patient").put("reference", "Patient/" + id + patient);
+    return consent;
   }
 
   /** Another patient's Consent is written on each day, as on any busy server. */

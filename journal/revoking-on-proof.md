@@ -64,7 +64,7 @@ those whole, in part, by patient, late, and with a time that is up to ten hours 
 two changes before its first run: the count of entries from before the export, and a later withdrawal as proof of age.
 
 It passed its first 20 seeds, and I trusted that for too long. Of 150 seeds, [five fail](bugs/unseen-replacement-costs-held-ticket.md).
-Four lose a ticket, and in the fifth the model asks for what the files cannot show.
+Four lost a ticket, and one left access on. That page has their causes and fixes, and those of 20 more among the next 640.
 
 ## Tests that had to change
 
@@ -85,6 +85,5 @@ the 14 hours. Each page now has its own id, that race is as it was, and `ExportP
 
 ## What was not tried
 
-`doubt-is-not-held-before-upgrade`, `keycloak-restart-holds-confirmed-grant`, `retention-removes-kept-job` and
-`new-owner-rereads-since-kept-job` each have a design on paper. The first would refuse a first start during an outage, the
-second needs a new field in the log, and the third a new right in Kafka. The testers' new leaks on HAPI took their time.
+`doubt-is-not-held-before-upgrade` and `keycloak-restart-holds-confirmed-grant` each have a design on paper. The first
+would refuse a first start during an outage, and the second needs a new field in the log.

@@ -40,7 +40,7 @@ record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds, 
   boolean isFromAPart(SourceFacts ofRun) {
     return origin == Origin.READ
         ? ofRun.mayLackRestOf(consent.version())
-        : origin == Origin.RECALLED_FROM_A_PART;
+        : origin == Origin.RECALLED_FROM_A_PART || ofRun.export().mayOverlap(consent.version());
   }
 
   boolean isInError() {

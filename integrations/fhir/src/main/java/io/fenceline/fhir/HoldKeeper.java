@@ -111,6 +111,8 @@ final class HoldKeeper {
         }
         if (pause.kind() == Kind.WITHDRAWN) {
           plan.revokes.remove(pause.grant());
+          // A request for the grant would turn the hold into a revoke.
+          plan.grants.removeIf(one -> one.target().equals(pause.grant()) && pause.stands());
         }
       }
     });

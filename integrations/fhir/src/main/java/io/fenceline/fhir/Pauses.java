@@ -54,7 +54,7 @@ final class Pauses {
     doubts.denials().forEach((id, one) -> ofRefusal(one, Optional.ofNullable(refusedAt.get(id))));
     plan.givers.forEach(this::ofRestampedPermit);
     plan.givers.forEach(this::ofSuccessor);
-    plan.givers.forEach(this::ofOverlap);
+    plan.givers.forEach(this::ofOlderPermits);
     plan.givers.forEach(this::ofMissedPermits);
     ofFormerNames();
     doubts.pauses().stream()
@@ -168,10 +168,10 @@ final class Pauses {
   }
 
   /**
-   * A withdrawal that was written while the export ran may have come with that of an older permit,
-   * which had been read by then. A later export tells.
+   * Holds a withdrawn Consent's grant if it rests only on older permits, whose own withdrawals may
+   * be on a missing page, or may have been written after they were read. A later export tells.
    */
-  private void ofOverlap(Target grant, List<Wanted> givers) {
+  private void ofOlderPermits(Target grant, List<Wanted> givers) {
     Export export = plan.facts.export();
     boolean isRead = givers.stream().map(Wanted::consent).anyMatch(plan.findings::isOfThisRun);
     for (Consent taker : plan.inEffect) {
@@ -190,9 +190,11 @@ final class Pauses {
                   || (!overlaps && !export.asOf().isBefore(taker.version().written())));
       Optional<Pause> known =
           onRecord(Kind.LACKS_PAGE, grant).filter(one -> one.id().equals(taker.id())).findAny();
+      boolean mayLack =
+          (isRead && overlaps) || plan.facts.source() == SourceFacts.Source.LACKS_PAGES;
       if (known.isPresent() && !isSettled) {
         all.put(known.get(), placeOf(taker));
-      } else if (!isSettled && isRead && overlaps && plan.change.advances(taker.id())) {
+      } else if (!isSettled && mayLack && plan.change.advances(taker.id())) {
         ask(Kind.LACKS_PAGE, grant, taker, plan.change.now());
       }
     }

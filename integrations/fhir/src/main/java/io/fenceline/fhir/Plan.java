@@ -52,6 +52,10 @@ final class Plan {
           + " STAYS HELD; load all pages of that withdrawal's export in one command, or export again"
           + " and give --whole and --exported";
 
+  private static final String NOT_ASKED_FOR =
+      "it was another patient's, whose other Consents this search lacks, so THAT PATIENT'S GRANTS"
+          + " ARE HELD; load that patient's Consents, or a whole export";
+
   /** The cases of the holds that a request for a grant closes. */
   private static final Set<String> GIVE_WAY = Set.of(IN_DOUBT, UNCONFIRMED, WITHDRAWN);
 
@@ -679,8 +683,10 @@ final class Plan {
     putOff.forEach(revokes::remove);
     if (!putOff.isEmpty()) {
       String why =
-          "a page of the export is missing, and may give this patient's grants again, so THEY"
-              + " STAY LIVE unless they are held; load all pages in one command, or use --overrule";
+          !facts.export().covers().test(change.patient())
+              ? NOT_ASKED_FOR
+              : "a page of the export is missing, and may give this patient's grants again, so THEY"
+                  + " STAY LIVE unless they are held; load all pages in one command, or use --overrule";
       change.given().forEach(given -> findings.report(given, REFUSED, null, why));
     }
   }

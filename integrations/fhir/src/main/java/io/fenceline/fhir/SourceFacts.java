@@ -36,12 +36,11 @@ record SourceFacts(
   }
 
   /**
-   * A search for some patients' Consents is only a part for any other, whose Consent it may have
-   * moved.
+   * A search for some patients' Consents lacks those of any other, whose Consent it may have moved.
    */
   SourceFacts about(String patient) {
     return source == Source.WHOLE && !export.covers().test(patient)
-        ? new SourceFacts(mayExtend, overrules, Source.PERHAPS_A_PART, releases, export)
+        ? new SourceFacts(mayExtend, overrules, Source.LACKS_PAGES, releases, export)
         : this;
   }
 

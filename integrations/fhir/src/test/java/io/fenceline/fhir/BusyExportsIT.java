@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BusyExportsIT {
   private static final int DAYS = 8;
-  private static final long[] ONCE_FAILED = {46, 79, 127, 135};
+  private static final long[] ONCE_FAILED = {46, 79, 127, 135, 145, 225, 359, 402};
 
   private final List<List<ObjectNode>> saved = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
@@ -44,13 +42,6 @@ class BusyExportsIT {
     return LongStream.concat(
         LongStream.range(first, first + Long.getLong("seeds", 20)),
         first == 1 ? LongStream.of(ONCE_FAILED) : LongStream.empty());
-  }
-
-  /** Its files are the same as those of a patient who withdrew, and consented anew days later. */
-  @Test
-  @KnownBug(name = "unseen-replacement-costs-held-ticket", failsWith = "the epoch of s145-2")
-  void evenIfAReplacementWasDeletedBeforeAnyLoadShowedIt(@TempDir Path directory) throws Exception {
-    noStandingGrantIsRevokedAndNoWithdrawnOneWorks(145, directory);
   }
 
   /** Each seed has a log of its own, since a whole export settles the holds of all patients. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.GrantState;
 import io.fenceline.fhir.ConsentBatch.Option;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Duration;
 import java.time.Instant;
@@ -278,6 +279,40 @@ class ExportProofIT extends OnePatient {
     assertThat(state()).isEqualTo(before);
   }
 
+  /** The files are the same as those of a patient who withdrew, and consented anew the next day. */
+  @Test
+  @KnownBug(
+      name = "unseen-replacement-costs-held-ticket",
+      failsWith = "the ticket that never lapsed")
+  void evenIfTheReplacementWasDeletedBeforeAnyLoadShowedIt() {
+    load(permit(1));
+    GrantState before = state();
+    loadPart(withdrawal(1));
+    load(withdrawal(1), permit(3));
+    assertThat(state()).as("the ticket that never lapsed").isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(name = "deleted-last-consent-stays-live", failsWith = "the deleted Consent's grant")
+  void anExportWithNoTimeMissesAPatientsOnlyConsent() {
+    JsonNode other = strangers("other", dated(1), meta(1, 1));
+    load(permit(1), other);
+    load(other, strangers("newer", dated(3), meta(1, 3)));
+    assertThat(usable()).as("the deleted Consent's grant").isEmpty();
+  }
+
+  @Test
+  void aWithdrawalBesideAMissingPageHoldsWhatOnlyAnOlderPermitGives() {
+    load(permit(1));
+    GrantState before = state();
+    loadPart(link(Samples.page("Consent", 2, withdrawal(2)), "next", "Consent?page=2"));
+    assertThat(usable()).isEmpty();
+    load(permit(1));
+    assertThat(usable()).as("after an older export").isEmpty();
+    load(permit(1), withdrawal(2));
+    assertThat(state()).isEqualTo(before);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aConsentAfterTheEndOfAHeldChainGetsANewTicket(boolean isBroken) {
@@ -336,7 +371,8 @@ class ExportProofIT extends OnePatient {
     Load.exportedAt(client, day(1).minusSeconds(10), other);
     Load.exportedAt(client, day(2), strangers("tenant", dated(1), meta(1, 1)));
     assertThat(usable()).as("after an older export, and another tenant's").containsExactly(diary);
-    assertThat(Load.exportedAt(client, day(2), other).holds).hasSize(1);
+    assertThat(Load.exportedAt(client, day(2), other).holds)
+        .anyMatch(one -> one.grant().equals(diary));
     Load.exportedAt(client, day(3), other);
     assertThat(usable()).isEmpty();
     assertThat(state().epoch()).isZero();
@@ -361,7 +397,9 @@ class ExportProofIT extends OnePatient {
     }
     load(all.toArray(JsonNode[]::new));
     Load load = Load.exportedAt(client, day(2), all.subList(0, left).toArray(JsonNode[]::new));
-    assertThat(load.holds).hasSize(left == 60 ? 60 : 0);
+    assertThat(load.holds)
+        .filteredOn(one -> one.grant().patient().endsWith(patient))
+        .hasSize(left == 60 ? 60 : 0);
     assertThat(load.notes).isEqualTo(left == 60 ? List.of() : List.of(Roster.LACKS_MOST));
   }
 

@@ -39,12 +39,19 @@ class SecondWithdrawalIT extends OnePatient {
     assertThat(state()).isEqualTo(new GrantState(1, null));
   }
 
-  @Test
-  void anOlderExportRevokesNoGrantThatWasNotHeldYet() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderExportRevokesNoGrantThatAnEarlierPermitStillGave(boolean lacksAPage) {
     load(permit(1));
     GrantState before = state();
-    loadIncomplete(withdrawal(2));
-    assertThat(state()).isEqualTo(before);
+    if (lacksAPage) {
+      loadIncomplete(withdrawal(2));
+      assertThat(usable()).isEmpty();
+      assertThat(butForHolds(state())).isEqualTo(before);
+    } else {
+      loadPart(withdrawal(2));
+      assertThat(state()).isEqualTo(before);
+    }
     load(withdrawal(1), permit(2));
     load(withdrawal(1), withdrawal(2), permit(3));
     assertThat(state()).as("a grant that was given at all times").isEqualTo(before);

@@ -32,3 +32,9 @@ times still stays live, since its cell has no room to say otherwise.
 
 ## Connectors now need holds
 They [refuse a log that takes none](../connectors-need-holds.md). That page says which cases are left.
+
+## Remembering that holds were on: weighed, and not built
+An audit proposed that a server start in an outage only if its database notes that it has once seen holds on. That stops no
+access. The patient's denial then meets a server that is down, where today it gets 422 and the words that the grant stays
+live. The grant is as live in both, and a plain server, which has no database, could never start in an outage. Since
+release 0.6.0 refuses such a fleet at every other start, only a first upgrade of a connector during an outage is affected.

@@ -37,3 +37,19 @@ the old expected failure. That is now `OpenBugsIT.rowSecurityWithNoPolicyIsEnfor
 
 ## Cost
 Each `ALTER TABLE` in the database runs one more query of the catalog. Not timed.
+
+## Refusing any change of the table's row: tried, and not kept
+An audit proposed that, without the trigger, a table be refused once its row in `pg_class` is newer than its pass, and that
+a digest of the row spare harmless changes. We ran each command twice as the owner on PostgreSQL 15, and compared the row.
+
+| Command on the stored name | The row's version | Its content |
+| --- | --- | --- |
+| `ENABLE ROW LEVEL SECURITY` | new | the same |
+| `GRANT`, `GRANT ON ALL TABLES IN SCHEMA` or `SET (fillfactor)`, repeated | new | **the same** |
+| The first of each, `REPLICA IDENTITY`, `TRUNCATE` or `VACUUM FULL` | new | changed |
+| `CREATE INDEX`, `ANALYZE`, or `OWNER TO` the same role | the same | the same |
+| The owner's restore | new, in all ten tables | not compared |
+
+So the rule would stop every table after each restore, and on a managed server after six of those nine harmless commands.
+With the digest, a deployment that repeats its grants would still stop its tables. And after one harmless change the digest
+differs for good, since a component cannot renew it, so a later `ENABLE` would pass unseen.

@@ -77,3 +77,16 @@ New permits now leave the last 8 kB of a record free, so `HapiServerIT.norDoesOn
 longer an expected failure. The bug stays for a record that withdrawals and denials have filled, or that was full before
 the upgrade, and `evenIfItIsFullOfWithdrawals` shows it. The section above is too sure: the note could go in a record of
 its own. That was not built, since every run would have to read it before a lift, and older servers would not.
+
+## A hold that needs no record
+This ends the bug. Both earlier designs assumed that the hold must be on some record, since any run lifts a hold whose
+key no record has. But a run only lifts holds whose reason names such a key. So a write that finds no room now places
+holds whose reason names the write and its database, which every run of every release leaves alone. `UnrecordedHolds`
+lifts them once the write is known to have failed, and turns them into revokes once it has committed.
+
+A further reserve in the record was weighed first. Withdrawals would fill that too, and it does nothing for a record that
+was full before the upgrade.
+
+`evenIfItIsFullOfWithdrawals` is no longer an expected failure, and
+`aFullRecordsWithdrawalWhoseServerDiedHoldsUntilItIsFoundToBeStored` is new. So is
+`HapiCommitsIT.norDoesOneOfAPatientWhoseRecordHasNoRoomForIt`, on JPA storage. Settling a failed write takes one more listing of the patient's holds.

@@ -1,18 +1,24 @@
-# Open: a plain write can outlast its note
+# A plain write could outlast its note
 
 ## Who found it
 The author of [the plain server's notes](killed-denial-stays.md), a model, by reading.
 
 ## How it showed
-It was not run. A withdrawal stalls in its provider for over ten minutes and is then stored, and its server dies before
-it answers.
+A withdrawal stalls in its provider for over ten minutes and is then stored, and its server dies before it answers. The
+other servers had lifted its hold and dropped its note, so access went on.
 
 ## Cause
-No provider can say that a write is over, so the other servers stop looking after 600 sweeps.
+No provider can say that a write is over, so the other servers stopped looking after 600 sweeps.
 
-## What was tried
-Nothing was built. Keeping every failed write's note for longer would fill the notes, and a write with no note has the
-same fault.
+## Fix
+We had feared that keeping notes for longer would fill their room. But nearly all failed writes are seen to fail by their
+own server, which still drops their notes after ten minutes. Only a write whose end nobody saw is now looked for during
+30 days, and each of those needs a crash or a stall. A write that finds no room for a note keeps its holds, since nothing
+lifts them.
 
 ## Test
-There is none.
+`HapiServerIT.aWithdrawalThatStallsForLongerThanAFailedOneIsWatchedStillTakesEffect` runs 620 sweeps by hand.
+
+## Cost
+For each write that a crash left unstored, each server asks its provider and the log every 10 s for 30 days. A server of
+an earlier release still drops any note after ten minutes.

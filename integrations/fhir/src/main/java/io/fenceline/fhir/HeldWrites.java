@@ -71,9 +71,9 @@ final class HeldWrites {
   private void settle(String patient) {
     Reconciler reconciler = LateWrites.reconciler(client);
     List<String> ours =
-        reconciler.openWritesOf(patient).entrySet().stream()
-            .filter(write -> write.getValue().database().equals(table.databaseId))
-            .map(Map.Entry::getKey)
+        reconciler.openWritesOf(patient).stream()
+            .filter(write -> write.database().equals(table.databaseId))
+            .map(OpenWrite.Name::id)
             .toList();
     if (!ours.isEmpty()) {
       Set<String> committed = table.read().keySet();

@@ -65,7 +65,8 @@ record Pause(
   }
 
   static boolean isOfAWrite(Hold hold) {
-    return hold.reason().startsWith(Kind.UNCOMMITTED.why) && keyOf(hold).isPresent();
+    return hold.reason().startsWith(Kind.UNCOMMITTED.why)
+        && (keyOf(hold).isPresent() || UnrecordedHolds.writeOf(hold).isPresent());
   }
 
   String caseReference() {

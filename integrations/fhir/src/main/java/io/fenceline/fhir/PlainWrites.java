@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The log gets a write's {@link Intent} and its holds before the provider stores it. The write's
  * own request applies it once it is stored. If that request fails, or its server stops, any server
  * reads the Consent from its provider, and applies the write or lifts its holds. No provider can
- * say that a write is over, so one that was not stored is looked for again for a while.
+ * say that a write is over, so one that was not stored is looked for again: for minutes if its
+ * request has failed, and for weeks if nobody saw that end.
  */
 final class PlainWrites {
   /** In place of a database's id. */
@@ -30,7 +31,7 @@ final class PlainWrites {
   /** For so long, a write whose end this process has not seen counts as still under way. */
   private static final int SWEEPS_TO_STORE = 30;
 
-  /** For a write of which no server can tell. Its holds stay. */
+  /** For a write whose end nobody saw. Its holds stay if no server can tell what became of it. */
   private static final Duration KEPT_AT_MOST = Duration.ofDays(30);
 
   /** If its server stopped, nothing could tell whether such a Consent had been stored. */
@@ -209,7 +210,7 @@ final class PlainWrites {
         "read a Consent from its provider", () -> providers.find(intent), Found.UNKNOWN);
   }
 
-  private void sweep() {
+  synchronized void sweep() {
     Map<String, Intent> all = intents.all();
     own.forEach((id, open) -> all.put(id, open.intent));
     Map<String, Integer> earlier = ages;
@@ -241,16 +242,18 @@ final class PlainWrites {
     if (found == Found.STORED) {
       // What the provider shows was stored last, even if another write began later.
       send(id, shown == Found.STORED ? intent.writtenNoEarlierThan(next) : intent);
-    } else if (found == Found.NOT_STORED && (end != null || age >= SWEEPS_TO_STORE)) {
+      return;
+    }
+    boolean isOld =
+        age >= SWEEPS_TO_STORE && intent.begun().plus(KEPT_AT_MOST).isBefore(Instant.now());
+    boolean holdsNothing =
+        (found == Found.NOT_STORED && (end != null || age >= SWEEPS_TO_STORE))
+            || (age >= Sweeps.TO_WATCH && next.isAfter(Instant.EPOCH));
+    if (holdsNothing) {
       takeBack(id, intent);
-      if (age >= Sweeps.TO_WATCH) {
-        drop(id, intent);
-      }
-    } else if (age >= Sweeps.TO_WATCH && next.isAfter(Instant.EPOCH)) {
-      takeBack(id, intent);
-      drop(id, intent);
-    } else if (age >= SWEEPS_TO_STORE
-        && intent.begun().plus(KEPT_AT_MOST).isBefore(Instant.now())) {
+    }
+    // A request whose end nobody saw may only have stalled, and may yet store it and then die.
+    if (isOld || (holdsNothing && end != null && age >= Sweeps.TO_WATCH)) {
       drop(id, intent);
     }
   }

@@ -7,6 +7,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Problem;
 import io.fenceline.fhir.Outcome.Unmet;
 import io.fenceline.fhir.RecordStore.Stored;
@@ -107,6 +108,7 @@ final class Reconciler {
   private final Outcome outcome;
   private final OpenWrite.@Nullable Name write;
   private final HoldKeeper keeper;
+  private final UnrecordedHolds unrecorded;
   private final RestoreGap gap;
   private final RecordStore<IdRecord> ids;
   private final RecordStore<PatientRecord> patients;
@@ -147,6 +149,7 @@ final class Reconciler {
       OpenWrite.@Nullable Name write) {
     this.write = write;
     keeper = new HoldKeeper(client, facts, outcome);
+    unrecorded = new UnrecordedHolds(client);
     this.client = client;
     this.mode = mode;
     this.facts = facts;
@@ -212,8 +215,14 @@ final class Reconciler {
     return keeper.foundHoldsOff();
   }
 
-  Map<String, OpenWrite> openWritesOf(String patient) {
-    return patients.read(List.of(patient)).get(0).value().doubts().writes();
+  Set<OpenWrite.Name> openWritesOf(String patient) {
+    Set<OpenWrite.Name> names = new HashSet<>();
+    Doubts doubts = patients.read(List.of(patient)).get(0).value().doubts();
+    doubts.writes().forEach((id, one) -> names.add(new OpenWrite.Name(id, one.database())));
+    unrecorded
+        .of(patient, any -> true)
+        .forEach(hold -> UnrecordedHolds.writeOf(hold).ifPresent(names::add));
+    return names;
   }
 
   /**
@@ -224,6 +233,10 @@ final class Reconciler {
     forgotten.addAll(rolledBack);
     mayHaveHolds.add(patient);
     untilDone(List.of(patient), Runnable::run, some -> reconcile(some, Map.of()));
+    keeper.lift(
+        unrecorded.of(patient, one -> rolledBack.contains(one.id())).stream()
+            .map(Hold::id)
+            .toList());
   }
 
   /** Puts kept doubts on a record, and returns whether the log holds all that still stand. */
@@ -364,6 +377,16 @@ final class Reconciler {
                 .toList());
     steps.removeIf(step -> again.contains(step.stored.name()));
     steps.forEach(step -> step.plan.findings.unmet.forEach(outcome::unmet));
+    Map<String, List<Long>> ofTheWrite = new HashMap<>();
+    for (Step step : write == null ? List.<Step>of() : steps) {
+      if (mode == Mode.APPLY) {
+        ofTheWrite.put(
+            step.patient(), unrecorded.settleIn(Objects.requireNonNull(write), step.plan));
+      } else if (step.isTooLarge()
+          && !unrecorded.placeFor(Objects.requireNonNull(write), step.plan)) {
+        again.add(step.patient());
+      }
+    }
     // What is not on record must not be taken for a Consent's own revoke, and undone.
     again.addAll(revoke(steps.stream().filter(Step::isTooLarge).toList(), null));
     steps.removeIf(Step::isTooLarge);
@@ -387,6 +410,8 @@ final class Reconciler {
     again.addAll(changedMeanwhile(steps, step -> !step.holds.toLift().isEmpty()));
     List<Step> sound = steps.stream().filter(step -> !again.contains(step.patient())).toList();
     keeper.lift(sound.stream().flatMap(step -> step.holds.toLift().stream()).toList());
+    ofTheWrite.keySet().removeAll(again);
+    ofTheWrite.values().forEach(keeper::lift);
     again.addAll(grant(sound, false));
     reached.putAll(keeper.place(toPlace(sound, false)));
     again.addAll(unplaced(reached));
@@ -491,7 +516,7 @@ final class Reconciler {
             holds,
             next,
             next.equals(change.before()) ? null : RecordStore.update(stored, next));
-    // Any run would lift a hold that is not on record, so only a revoke then stops access.
+    // Otherwise they become unrecorded holds.
     if (!step.isTooLarge()) {
       plan.revokes.clear();
     }

@@ -25,7 +25,6 @@ import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -326,7 +325,6 @@ class HapiServerIT {
   }
 
   @Test
-  @KnownBug(name = "failed-commit-still-revokes", failsWith = "the grant of a full record")
   void evenIfItIsFullOfWithdrawals() throws Exception {
     failToWithdrawBeside(CONDITION, "/status='inactive'");
   }
@@ -349,6 +347,49 @@ class HapiServerIT {
       hooks.unregisterInterceptor(fail);
     }
     assertThat(state(observations)).as("the grant of a full record").isEqualTo(before);
+    put(200, "/status='inactive'");
+    assertThat(state(observations)).isEqualTo(new GrantState(1, null));
+    assertThat(await(client.holdsOf(patient))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DENIAL, "/status='inactive'"})
+  void aFullRecordsWithdrawalWhoseServerDiedHoldsUntilItIsFoundToBeStored(String no)
+      throws Exception {
+    put(201);
+    GrantState before = state(observations);
+    fillTheRecord(CONDITION, "/status='inactive'");
+    var withdrawal = parse(consent(no));
+    try (FencelineClient mortal = FencelineClient.open(cluster.profile())) {
+      new ConsentInterceptor(mortal).updating(parse(consent()), withdrawal, ofThisServer());
+    }
+    Load.of(client, false, consent());
+    assertThat(state(observations).ticket()).isEqualTo(before.ticket());
+    assertThat(state(observations).hold()).as("after another run").isNotNull();
+    provider.store(withdrawal);
+    Awaitility.await()
+        .atMost(RETRY_LIMIT)
+        .until(() -> state(observations), now -> now.ticket() == null && now.hold() == null);
+  }
+
+  @Test
+  void aWithdrawalThatStallsForLongerThanAFailedOneIsWatchedStillTakesEffect() throws Exception {
+    put(201);
+    GrantState before = state(observations);
+    var withdrawal = parse(consent("/status='inactive'"));
+    try (FencelineClient own = FencelineClient.open(cluster.profile())) {
+      new ConsentInterceptor(own).updating(parse(consent()), withdrawal, ofThisServer());
+    }
+    try (FencelineClient own = FencelineClient.open(cluster.profile())) {
+      var other = new PlainWrites(own);
+      var unused = other.meet(ofThisServer());
+      for (int sweep = 0; sweep < Sweeps.TO_WATCH + 20; sweep++) {
+        other.sweep();
+      }
+    }
+    assertThat(state(observations)).isEqualTo(before);
+    provider.store(withdrawal);
+    Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(observations).ticket() == null);
   }
 
   /** Loads Consents in ever smaller batches, until the log has no room for one more. */

@@ -3,15 +3,25 @@ package io.fenceline.fhir.jpa;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import ca.uhn.fhir.context.FhirContext;
+import ca.uhn.fhir.parser.IParser;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.fhir.ConsentBatch;
 import io.fenceline.fhir.ConsentInterceptor;
+import io.fenceline.fhir.Outcome;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.awaitility.Awaitility;
@@ -25,6 +35,8 @@ import org.springframework.jdbc.core.JdbcTemplate;
 
 /** A withdrawal holds its grants before its commit, and revokes them only after it. */
 class HapiCommitsIT extends CommitFaults {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   @ParameterizedTest
   @ValueSource(strings = {"inactive", "deleted", "denial", "new denial", "cut short"})
   void aWithdrawalStopsAccessBeforeItsCommitAndRevokesBeforeItsAnswer(String how) {
@@ -47,6 +59,46 @@ class HapiCommitsIT extends CommitFaults {
       }
     });
     awaitState(before);
+  }
+
+  @Test
+  void norDoesOneOfAPatientWhoseRecordHasNoRoomForIt() {
+    put(permit("a", APP));
+    GrantState before = state();
+    fillTheRecord();
+    List<List<String>> usable = new ArrayList<>();
+    failToCommit(() -> put(withdrawal("a")));
+    awaitState(before);
+    dieBeforeCommitting(() -> put(withdrawal("a")));
+    awaitState(before);
+    commitThen(() -> put(withdrawal("a")), () -> usable.add(usableApps()));
+    assertThat(usable).containsExactly(List.of());
+    assertThat(state()).returns(null, GrantState::ticket).returns(null, GrantState::hold);
+  }
+
+  /** Loads withdrawn Consents in ever smaller batches, until the log has no room for one more. */
+  private void fillTheRecord() {
+    Consent filler = withdrawal("filler");
+    filler.getProvision().getClass_FirstRep().setCode("Condition");
+    IParser json = FhirContext.forR4Cached().newJsonParser();
+    for (int size = 1_024; size > 0; ) {
+      List<String> notes = new CopyOnWriteArrayList<>();
+      ConsentBatch batch =
+          new ConsentBatch(
+              Clock.systemUTC(),
+              new Outcome() {
+                @Override
+                public void unmet(Unmet unmet) {
+                  notes.add(unmet.why());
+                }
+              });
+      for (int i = 0; i < size; i++) {
+        String text = json.encodeResourceToString(filler.setId(UUID.randomUUID().toString()));
+        batch.add("filler", assertDoesNotThrow(() -> JSON.readTree(text)));
+      }
+      batch.apply(cluster.client(), Set.of(), Runnable::run);
+      size /= notes.stream().anyMatch(note -> note.contains("more Consents")) ? 2 : 1;
+    }
   }
 
   @Test

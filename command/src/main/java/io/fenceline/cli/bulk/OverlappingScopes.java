@@ -15,8 +15,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Points out live grants whose scopes share a word with one that a revoke names. */
 public final class OverlappingScopes {
-  /** The log reads about 1,000 ordinary patients for one request, and then stops looking. */
-  private static final int ROWS_AT_ONCE = 100;
+  /**
+   * The log reads about 1,000 ordinary patients for one request, and then stops looking. A row may
+   * take two, and each request takes a round trip.
+   */
+  private static final int ROWS_AT_ONCE = 480;
 
   private static final Splitter WORDS = Splitter.on(' ');
 

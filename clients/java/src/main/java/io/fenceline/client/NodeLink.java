@@ -234,12 +234,11 @@ final class NodeLink implements NodeConnection.Listener {
       }
     }
 
-    /** A final refusal is an answer like any other. */
     void failed(Throwable cause) {
       if (!judged && cause instanceof FencelineException refusal) {
         Integer hintMillis = refusal.problem().retryAfterMillis();
         if (hintMillis == null) {
-          served();
+          window.declined(weight, loop.nanoTime());
         } else if (refusal.problem().is(Problem.Kind.OVERLOADED)) {
           window.refused(hintMillis, loop.nanoTime());
         }

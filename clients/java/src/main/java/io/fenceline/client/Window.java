@@ -107,7 +107,6 @@ final class Window {
   /** The node has done a call's work, and so has room for more. */
   void served(int weight, long sentNanos, long nowNanos) {
     long tookNanos = nowNanos - sentNanos;
-    pausedUntilNanos = nowNanos;
     if (nowNanos - forgetNanos >= 0) {
       forgetNanos = nowNanos + MEMORY_NANOS;
       quickestBeforeNanos = quickestNanos;
@@ -116,6 +115,16 @@ final class Window {
     quickestNanos = Math.min(quickestNanos, tookNanos);
     // It answers for a round trip ago, so it eases off on the way to the slack, or would overshoot.
     double headroom = size < usual ? 1 : 1 - (double) (tookNanos - quickest()) / slackNanos;
+    resize(weight, headroom, nowNanos);
+  }
+
+  /** The node has refused a call for good. That may not have reached the log, so it is not timed. */
+  void declined(int weight, long nowNanos) {
+    resize(weight, 1, nowNanos);
+  }
+
+  private void resize(int weight, double headroom, long nowNanos) {
+    pausedUntilNanos = nowNanos;
     if (headroom < 0) {
       size = Math.max(usual, size + weight * Math.max(headroom, STEEPEST_FALL));
     } else {

@@ -85,6 +85,20 @@ class ClientWindowsTest {
   }
 
   @Test
+  void aBadRevokeThatIsRefusedAtOnceDoesNotMakeALongDelayLookLikeAQueue() {
+    roundTripMillis = 440;
+    gatherer.submit(new SingleRevoke(Targets.patient("bad"), Revocation.open("key")));
+    for (; seen < 2; seen++) {
+      time.pass(5);
+      first.last().refuse(Problem.Kind.INVALID.because("too long"));
+    }
+
+    storm(10, 4_000);
+
+    assertThat(revokeMillis).hasSizeGreaterThan(35_000);
+  }
+
+  @Test
   void grantsDoNotTrailAtANodeThatTakesThemOnlySingly() {
     first.takesGrantGroups = false;
     roundTripMillis = 440;

@@ -51,13 +51,13 @@ final class ClientTimings {
   static final long RECEIPT = 10_000;
 
   /**
-   * How long this client's revokes may queue at a node before their window narrows. Other callers'
-   * revokes wait as long behind them, and are to take under 250 ms.
+   * How long this client's revokes may queue at a node before their window narrows. A longer queue
+   * makes the log no faster, and takes the leader's cores from its receipts and heartbeats.
    */
-  static final long REVOKES_SLACK = 150;
+  static final long REVOKES_SLACK = 80;
 
-  /** The same for grants and lookups, which also wait behind revokes. */
-  static final long GRANTS_SLACK = 4 * REVOKES_SLACK;
+  /** The same for grants and lookups, which also wait behind every caller's revokes. */
+  static final long GRANTS_SLACK = 600;
 
   private ClientTimings() {}
 }

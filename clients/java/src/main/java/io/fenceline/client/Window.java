@@ -37,6 +37,12 @@ final class Window {
   private final long slackNanos;
   private double size;
   private int unanswered;
+
+  /**
+   * As the last call left. It grows only while half is in use, or a burst would all come at once.
+   */
+  private int inUse;
+
   private long lastSentNanos;
   private long pausedUntilNanos;
   private long waryUntilNanos;
@@ -96,6 +102,7 @@ final class Window {
   void sent(int weight, long nowNanos) {
     unanswered += weight;
     lastSentNanos = nowNanos;
+    inUse = unanswered;
   }
 
   /** A reply has begun, or its exchange has failed. */
@@ -118,7 +125,9 @@ final class Window {
     resize(weight, headroom, nowNanos);
   }
 
-  /** The node has refused a call for good. That may not have reached the log, so it is not timed. */
+  /**
+   * The node has refused a call for good. That may not have reached the log, so it is not timed.
+   */
   void declined(int weight, long nowNanos) {
     resize(weight, 1, nowNanos);
   }
@@ -127,7 +136,7 @@ final class Window {
     pausedUntilNanos = nowNanos;
     if (headroom < 0) {
       size = Math.max(usual, size + weight * Math.max(headroom, STEEPEST_FALL));
-    } else {
+    } else if (size < usual || 2.0 * inUse >= size) {
       boolean wary = nowNanos - waryUntilNanos < 0;
       size = Math.min(widest, size + weight * headroom / (wary ? WARY_GROWTH_PART : 1));
     }

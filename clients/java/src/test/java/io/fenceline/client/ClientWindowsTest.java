@@ -143,6 +143,16 @@ class ClientWindowsTest {
     assertThat(revokeMillis).hasSize(BURST);
   }
 
+  @Test
+  void steadyTrafficDoesNotWidenTheWindowForALaterBurst() {
+    storm(10, 5_000);
+
+    revoke(BURST);
+    pass(50);
+
+    assertThat(held).isLessThan(4_096);
+  }
+
   /** As a node of release 0.6.0 does, which lets a token have 4,096 revokes open. */
   @Test
   void aNodeThatRefusesTheWidthIsKeptFullAndRefusesLittle() {

@@ -61,3 +61,32 @@ The rest stays a known issue. Calling it a limit would have needed a new assumpt
 For 0.5.1 a second model read the proof above, and found no way round it. The magic number, the flag and the offsets in
 `VmGeneration` agree with those that AWS's cryptographic library pins for the same device. There was still no hypervisor
 to try.
+
+## For 0.6.1: a peer's clock, and the hosts
+
+A reviewer, a model, saw that the proof above has both runs read the same clocks, and proposed that a node give up its
+mark if it did not run for over 5 s of a peer's time. `image.pml` was written first, and changed the proposal.
+
+| Rule | What the model or the test showed |
+| --- | --- |
+| The time for which the *process* ran | `-DPROCESS_TIME` fails. Every `SIGSTOP` or restart of over 5 s would cost the mark, and beside a dead node it would need `node trust`, which can itself lose a revoke. |
+| The time for which the *machine* ran, by `CLOCK_MONOTONIC` | Built. That clock is part of the image, and leaves out a hibernation too. No fault of a process moves it. |
+| The same with no allowance for drift | `-DNO_DRIFT_ALLOWANCE` fails after a split of half a minute. With it, a peer that was cut off for long explains an image that is a fifth as old. |
+| Ask the hosts | Built, for a process that starts on an image. It is the only rule that catches a copy of the files on a machine that ran on. |
+| Ask them, and do not wait | `-DNO_WAIT` fails, since a gate opens in milliseconds and a host dials in hundreds of them. |
+
+A host hears only of entries that a majority has. So if a quorum of the nodes lacks one, some disk is old, and the node
+goes on as if it had no mark. The host's word must be from before the nodes' answers, or a log that is moving on would
+look old. A node waits 2 s for the hosts only beside an absent member, with no leader, and if no peer saw it within 5 s.
+All leases are gone by then, so the wait costs none.
+
+One more trap was met on paper. A peer whose clock runs at twice the rate would have stopped both other nodes after a
+split of 7 s. A node now times no sighting while the two clocks' rates are impossible.
+
+The tests are `RestartMarkTest.timeThatItsMachineHasMissed...`, `aProcessThatWasLongAwayKeepsItsMark...` and
+`aHostsWordKeepsItFromVoting...`, and `LostMinorityIT.aHostThatHasHeardOfALostRevokeKeepsAnOldImageFromVoting` on the real
+programs. The first moves a clock by an option, and no hypervisor was at hand. The simulator has no planted bug for these
+rules, since it has no start gate.
+
+It costs those 2 s, and a restart of any node whose virtual machine hides a pause of over 5 s. The expected failure
+stays: an image that is young or whose clock is moved on, and that either holds the running process or meets no host.

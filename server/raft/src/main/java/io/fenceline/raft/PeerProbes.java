@@ -268,7 +268,6 @@ final class PeerProbes {
             body -> {
               long answeredNanos = clock.bootNanos();
               ProbeReply probe = ProbeReply.parseFrom(body);
-              images.saw(member.name(), probe.getMark());
               answered(member, askedNanos, answeredNanos, probe);
               if (probe.getLearned() && probe.getLineage() != 0) {
                 lineage.accept(probe.getLineage());
@@ -286,6 +285,8 @@ final class PeerProbes {
     LastReply before = heard.get(member);
     ClockRateCheck rate = before == null ? new ClockRateCheck() : before.rate();
     rate.sample(probe.getIncarnation(), askedNanos, probe.getBootNanos(), answeredNanos);
+    images.saw(
+        member.name(), probe.getMark(), ClockRate.of(rate.faultyRatio()) == ClockRate.POSSIBLE);
     RoundTrip roundTrip =
         (before == null ? RoundTrip.UNKNOWN : before.roundTrip()).with(answeredNanos - askedNanos);
     heard.put(
@@ -306,7 +307,7 @@ final class PeerProbes {
         .setWallMicros(wallMicros)
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
-        .setMark(mark.sighting())
+        .setMark(images.own())
         .putAllLineages(mark.lineages())
         .addAllCannotDial(cannotDial)
         .setSyncedIndex(synced.index())

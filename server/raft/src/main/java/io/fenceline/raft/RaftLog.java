@@ -149,7 +149,7 @@ public final class RaftLog implements ReplicatedLog {
     parts.push(marks);
     parts.push(this::leaveMark);
     RestartMark mark = marks.mark();
-    ImageCheck images = new ImageCheck(mark, generation, fatalErrors::fail);
+    ImageCheck images = new ImageCheck(mark, generation, options.runningNanos(), fatalErrors::fail);
     peers = new Peers(options, timeout, images, replica::mayBeWithdrawn);
     parts.push(peers);
     ProofInquiry proofs = new ProofInquiry(self.member(), mark, peers);
@@ -184,7 +184,8 @@ public final class RaftLog implements ReplicatedLog {
             self,
             gate,
             mark,
-            new RecoveryNode(jraft, peers, directory, timeout, trust, replica, acquaintance),
+            new RecoveryNode(
+                jraft, peers, directory, timeout, trust, replica, acquaintance, images),
             millis);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
     candidacy = new Candidacy(options, driver::appliedIndex, millis);

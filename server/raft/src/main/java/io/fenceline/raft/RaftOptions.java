@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
  * @param site where this node stands, or empty
  * @param leadingSite where the leader should stand while a node there is fit, or empty
  * @param vmClock the device that tells when the machine was resumed from an image
+ * @param runningNanos CLOCK_MONOTONIC, which all of a machine's processes share
  * @param beforeSync runs before each sync of the log or the vote; a test stalls the disk with it
  * @param snapshotBytes how much log starts a snapshot before the interval is over. A start reads no
  *     more than this of its tables before it serves.
@@ -41,6 +43,7 @@ public record RaftOptions(
     Credential credential,
     Clock clock,
     Path vmClock,
+    LongSupplier runningNanos,
     Runnable beforeSync,
     Duration snapshotInterval,
     long snapshotBytes,
@@ -87,6 +90,7 @@ public record RaftOptions(
     private String leadingSite = "";
     private Clock clock = Clock.system();
     private Path vmClock = VmGeneration.DEVICE;
+    private LongSupplier runningNanos = System::nanoTime;
     private Runnable beforeSync = () -> {};
     private Duration snapshotInterval = Duration.ofSeconds(15);
     private long snapshotBytes = 256L << 20;
@@ -132,6 +136,11 @@ public record RaftOptions(
       return this;
     }
 
+    public Builder runningNanos(LongSupplier runningNanos) {
+      this.runningNanos = runningNanos;
+      return this;
+    }
+
     public Builder beforeSync(Runnable beforeSync) {
       this.beforeSync = beforeSync;
       return this;
@@ -170,6 +179,7 @@ public record RaftOptions(
           credential,
           clock,
           vmClock,
+          runningNanos,
           beforeSync,
           snapshotInterval,
           snapshotBytes,

@@ -5,6 +5,7 @@ import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.startup.Acquaintance;
+import io.fenceline.raft.startup.ImageCheck;
 import io.fenceline.raft.startup.PeerState;
 import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.startup.TrustRequest;
@@ -29,7 +30,8 @@ record RecoveryNode(
     AdaptiveTimeout timeout,
     TrustRequest trust,
     Replica replica,
-    Acquaintance acquaintance)
+    Acquaintance acquaintance,
+    ImageCheck images)
     implements StartupRecovery.Node {
 
   @Override
@@ -70,6 +72,11 @@ record RecoveryNode(
   @Override
   public Optional<Witness> furthestWitness() {
     return replica.furthestWitness();
+  }
+
+  @Override
+  public boolean mayHaveRunUnseen() {
+    return !images.wasSeenLately();
   }
 
   @Override

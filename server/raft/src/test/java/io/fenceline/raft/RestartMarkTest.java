@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -424,7 +425,7 @@ class RestartMarkTest {
     }
   }
 
-  /** The one node that is left saw nothing of the other after the image. */
+  /** No peer saw it after the image, its machine's clock has gone on, and there is no host. */
   @Test
   @KnownBug(name = "restored-memory-skips-the-gate", failsWith = "the entries beside an old image")
   void aNodeThatIsResumedFromAnOldImageLosesNothing() throws Exception {
@@ -494,6 +495,91 @@ class RestartMarkTest {
       var _ = cluster.leader().propose(new byte[1]);
       assertThat(resumed.fatal.get(30, SECONDS)).hasMessageContaining("from an image");
     }
+  }
+
+  /** The machine's clock goes back with its memory, and the one peer that is left goes on. */
+  @Test
+  void timeThatItsMachineHasMissedKeepsItFromVotingThoughNoPeerSawItLater() throws Exception {
+    AtomicLong laterNanos = new AtomicLong();
+    TestCluster timed = new TestCluster(root, 3, 0);
+    Node resumed = timed.nodes.get(0);
+    timed.nodes.get(1).settings =
+        options -> options.runningNanos(() -> System.nanoTime() + laterNanos.get());
+    try (TestCluster cluster = settled(timed)) {
+      List<String> accepted = acceptAfterAnImage(cluster);
+      laterNanos.set(SECONDS.toNanos(60));
+      resumed.start();
+      cluster.heal();
+
+      await().until(() -> resumed.fatal.isDone() || resumed.log.leader().isPresent());
+      assertThat(resumed.fatal.getNow(null)).hasMessageContaining("an old image");
+      resumed.stop();
+      resumed.start();
+      await().until(() -> resumed.trouble().contains("nothing shows that its disk"));
+      cluster.nodes.get(2).start();
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  @Test
+  void aProcessThatWasLongAwayKeepsItsMarkIfItsMachineRanOn() throws Exception {
+    AtomicLong laterNanos = new AtomicLong();
+    TestCluster timed = new TestCluster(root, 3, 0);
+    for (Node node : timed.nodes) {
+      node.settings = options -> options.runningNanos(() -> System.nanoTime() + laterNanos.get());
+    }
+    try (TestCluster cluster = settled(timed)) {
+      Node away = cluster.nodes.getFirst();
+      List<String> accepted = new ArrayList<>(cluster.commit(1));
+      var _ = away.stopAsInACrash();
+      cluster.nodes.getLast().stop();
+      laterNanos.set(SECONDS.toNanos(86_400));
+      away.start();
+
+      accepted.addAll(cluster.commit(1));
+      cluster.assertAgree(cluster.running(), accepted);
+      assertThat(away.fatal).isNotDone();
+    }
+  }
+
+  @Test
+  void aHostsWordKeepsItFromVotingThoughNeitherAPeerNorAClockCanTell() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node resumed = cluster.nodes.get(0);
+      Node lost = cluster.nodes.get(2);
+      List<String> accepted = acceptAfterAnImage(cluster);
+      resumed.start();
+      resumed.replica.heardByHost = lost.replica.appliedIndex;
+      await().during(Duration.ofMillis(200)).until(() -> resumed.log.leader().isEmpty());
+      cluster.heal();
+
+      await().until(() -> resumed.log.leader().isPresent() || resumed.trouble().contains("h1"));
+      assertThat(resumed.trouble()).contains("h1 has heard of accepted entries");
+      await().during(A_WHILE).until(() -> resumed.log.leader().isEmpty());
+      lost.start();
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  /**
+   * Cuts n2 off, takes an image of n1, and has n1 and n3 accept an entry. It then stops both, and
+   * puts the image back.
+   */
+  private List<String> acceptAfterAnImage(TestCluster cluster) throws Exception {
+    Node resumed = cluster.nodes.get(0);
+    Node lost = cluster.nodes.get(2);
+    byte[] memory = resumed.stopAsInACrash();
+    cluster.isolate(cluster.nodes.get(1));
+    Path disk = root.resolve("image");
+    FileUtils.copyDirectory(resumed.directory.toFile(), disk.toFile());
+    resumed.start();
+    List<String> accepted = cluster.commitAmong(List.of(resumed, lost), 1);
+    cluster.assertAgree(List.of(resumed, lost), accepted);
+    lost.stop();
+    resumed.stop();
+    resumed.replaceDisk(disk);
+    Files.write(resumed.memoryFile(), memory);
+    return accepted;
   }
 
   /** Writes a {@code struct vmclock_abi}. */

@@ -2,11 +2,13 @@ package io.fenceline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.api.ServerConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -86,6 +88,36 @@ class LostMinorityIT extends OnSite {
 
     assertThat(site.run(1, "node trust --accept-risk --config " + Site.nodeFile("n1")))
         .contains("h1 has heard of accepted entries");
+  }
+
+  /** The copy has the mark too, as an image of the machine would. No node saw n1 after it. */
+  @Test
+  void aHostThatHasHeardOfALostRevokeKeepsAnOldImageFromVoting() throws Exception {
+    site.awaitHealthy(FOUNDERS);
+    revoke();
+    assertServed(receipts, BOTH);
+    site.kill(BOTH);
+    Path mark = ServerConfig.read(site.file(Site.nodeFile("n1"))).restartMark();
+    byte[] memory = Files.readAllBytes(mark);
+    FileUtils.copyDirectory(site.data("n1").toFile(), site.file("copy").toFile());
+    site.startNodes(N1);
+    revoke();
+    site.addHost("h1");
+    site.guard("h1");
+    site.kill(List.of("n1", "n3"));
+    Files.move(site.data("n1"), site.file("lost"));
+    Files.move(site.file("copy"), site.data("n1"));
+    Files.write(mark, memory);
+    site.launch(BOTH);
+
+    FencelineClient n1 = site.own(site.client(N1));
+    Wait.until(
+        "the status to name the host",
+        Site.PATIENCE,
+        () -> n1.status().get().toString().contains("h1 has heard of accepted entries"));
+    site.startNodes(List.of("n3"));
+    site.awaitHealthy(FOUNDERS);
+    assertServed(receipts, BOTH);
   }
 
   private void startAndRevoke(List<String> nodes) throws Exception {

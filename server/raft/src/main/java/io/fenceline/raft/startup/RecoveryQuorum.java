@@ -54,6 +54,13 @@ public final class RecoveryQuorum {
     if (isProven(self, own, answers) || isProven(self, own, unchanged(self, own, answers))) {
       return new Floor(own.term(), own.last(), true);
     }
+    return withoutMark(self, answers, earlier);
+  }
+
+  /** The same for a node whose mark proves nothing. */
+  static Outcome withoutMark(
+      Member self, Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
+    PeerState own = Objects.requireNonNull(answers.get(self));
     if (answers.values().stream().anyMatch(each -> each.trusted().contains(own.incarnation()))) {
       return fromRunning(answers, earlier);
     }

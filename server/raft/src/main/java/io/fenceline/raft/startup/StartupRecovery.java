@@ -2,6 +2,7 @@ package io.fenceline.raft.startup;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.collect.Maps;
 import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
@@ -37,6 +38,9 @@ public final class StartupRecovery {
   private static final int PAUSE_WHILE_CATCHING_UP_MILLIS = 250;
   private static final int WARNING_MILLIS = 10_000;
 
+  /** A host that has no parent dials each node within this time. */
+  private static final int HOSTS_DIAL_MILLIS = 2_000;
+
   /** The node that it runs on. */
   public interface Node {
     long term();
@@ -59,6 +63,11 @@ public final class StartupRecovery {
 
     default Optional<Witness> furthestWitness() {
       return Optional.empty();
+    }
+
+    /** Whether it has been away for so long that its mark may be an old image's. */
+    default boolean mayHaveRunUnseen() {
+      return false;
     }
 
     /** From its {@link AdaptiveTimeout}. */
@@ -103,6 +112,8 @@ public final class StartupRecovery {
   private Map<Member, PeerState> answers = Map.of();
   private Map<Member, PeerState> earlier = Map.of();
   private RecoveryQuorum.@Nullable Floor floor;
+  private @Nullable Witness witnessBeforeRound;
+  private @Nullable Long hostsHeardMillis;
   private boolean asking;
   private int unanswered;
   private long dueMillis;
@@ -171,6 +182,7 @@ public final class StartupRecovery {
   /** Asks everyone who may be a member. */
   private void startRound(long nowMillis) {
     earlier = answers;
+    witnessBeforeRound = node.furthestWitness().orElse(null);
     answers = new HashMap<>(Map.of(self.member(), state()));
     Set<Member> others = new HashSet<>(self.configured().all());
     earlier.values().forEach(answer -> others.addAll(answer.membership().all()));
@@ -196,6 +208,9 @@ public final class StartupRecovery {
     }
     SameCluster same = SameCluster.as(self.member(), answers);
     RecoveryQuorum.Outcome outcome = RecoveryQuorum.decide(self.member(), same.answers(), earlier);
+    if (floor == null && outcome instanceof RecoveryQuorum.Floor own && own.byMark()) {
+      outcome = againstHosts(own, same.answers(), nowMillis);
+    }
     if (outcome instanceof RecoveryQuorum.Waiting && unanswered > 0 && nowMillis < dueMillis) {
       return;
     }
@@ -213,6 +228,41 @@ public final class StartupRecovery {
     }
     asking = false;
     dueMillis = nowMillis + (floor == null ? PAUSE_MILLIS : PAUSE_WHILE_CATCHING_UP_MILLIS);
+  }
+
+  /**
+   * An image of a machine holds a mark that agrees with its disk. But a host hears only of entries
+   * that a majority has, so it can show that a disk is old. Beside an absent member, a node that
+   * has long been away waits for the hosts' word. Without a leader they have lost their leases
+   * anyway.
+   */
+  private RecoveryQuorum.Outcome againstHosts(
+      RecoveryQuorum.Floor own, Map<Member, PeerState> running, long nowMillis) {
+    Membership members = node.membership();
+    Witness witness = witnessBeforeRound;
+    if (witness != null && own.last().index() < witness.index()) {
+      var lacking = Maps.filterValues(running, each -> each.last().index() < witness.index());
+      if (members.isQuorum(lacking::containsKey)) {
+        RecoveryQuorum.Outcome other = RecoveryQuorum.withoutMark(self.member(), running, earlier);
+        return other instanceof RecoveryQuorum.Floor
+            ? other
+            : new RecoveryQuorum.Waiting(
+                "%s has heard of accepted entries that a majority of the nodes lacks, so one of their disks is old. Start the absent nodes"
+                    .formatted(witness.name()));
+      }
+    }
+    if (!node.mayHaveRunUnseen()
+        || running.keySet().containsAll(members.all())
+        || running.values().stream().anyMatch(PeerState::leading)) {
+      return own;
+    }
+    if (hostsHeardMillis == null) {
+      hostsHeardMillis = nowMillis + HOSTS_DIAL_MILLIS;
+    }
+    return nowMillis >= hostsHeardMillis
+            && node.furthestWitness().equals(Optional.ofNullable(witness))
+        ? own
+        : new RecoveryQuorum.Waiting("asking the hosts what they have heard");
   }
 
   /**

@@ -107,11 +107,14 @@ public final class RestartMark {
   }
 
   /**
-   * Empties a mark of which another node has seen a later state. Returns whether that has happened
-   * in this run, which must then end.
+   * Empties a mark of which another node has seen a later state, or which may have had one since.
+   * Returns whether that has happened in this run, which must then end.
+   *
+   * @param lacksTime this machine has missed some of the time since that sighting
    */
-  public synchronized boolean voidIfBehind(Sighting seen) {
-    if (seen.getLineage() == mark.getLineage() && seen.getSaves() > mark.getSaves()) {
+  public synchronized boolean voidIfBehind(Sighting seen, boolean lacksTime) {
+    if (seen.getLineage() == mark.getLineage()
+        && (lacksTime || seen.getSaves() > mark.getSaves())) {
       voided = true;
       save();
     }

@@ -1,4 +1,4 @@
-# Open: a push dials only its receiver's first address
+# A push dialled only its receiver's first address
 
 ## Who found it
 
@@ -10,19 +10,23 @@ A receiver's name had two addresses, and the first refused connections. It got n
 
 ## Cause
 
-The JDK's HTTP client dials one address. By the code, calls to an issuer and to a witness do the same.
+The JDK's HTTP clients dial one address. Calls to an issuer and to a witness did the same.
 
 ## Fix
 
-None was built. These were weighed on paper. Putting the chosen address into the URL needs the `Host` header, which that
-client forbids without a system property. A resolver of our own would affect the whole process, and is bypassed by a
-hosts file. Vert.x takes an address beside the name, and is the one to try, but it ignores the JVM's settings for a
-proxy.
+`OutsideHttp` makes the calls of the transmitter, the log nodes and the command. It is Vert.x's client, which takes an
+address beside the name, and it chooses that by `Reachable` as our other diallers do. It replaces three set-ups of the
+JDK's client. The sidecar has no Vert.x, so its one fetch of an issuer's keys gets a socket that chooses as it connects.
+
+Putting the chosen address into the URL needs the `Host` header, which the JDK's client forbids without a system property.
+A resolver of our own would affect the whole process, and is bypassed by a hosts file.
 
 ## Test
 
-The tester's script, as an expected failure.
+`OutsideHttpTest`, `ReachingSocketsTest` and the tester's script.
 
 ## Cost, and what is left
 
-Use a name whose first address answers.
+Each call to a name with several addresses first makes a plain connection. Not timed. Vert.x ignores the JVM's settings
+for a proxy, so the class passes them on, which no test covers. The sidecar's fetch by plain HTTP, which only loopback may
+use, still dials one address.

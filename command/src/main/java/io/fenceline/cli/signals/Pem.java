@@ -56,9 +56,4 @@ final class Pem {
     }
     return any;
   }
-
-  static SSLContext trusting(Path authority) throws IOException {
-    SslContextBuilder builder = SslContextBuilder.forClient().trustManager(authority.toFile());
-    return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
-  }
 }

@@ -2,18 +2,18 @@ package io.fenceline.cli.witness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.api.OutsideHttp;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Witness;
 import io.fenceline.receipt.Witness.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.function.LongFunction;
 
 /** Asks one C2SP witness for cosignatures. */
@@ -59,7 +59,7 @@ public record WitnessClient(URI prefix) {
   public Checkpoint.Signed cosign(Checkpoint.Signed signed, LongFunction<List<String>> proofFrom) {
     long size = signed.unverified().size();
     long known = 0;
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (OutsideHttp http = new OutsideHttp(null, WitnessServer.MAX_BODY_BYTES, PATIENCE)) {
       for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
         List<String> proof = known == 0 ? List.of() : proofFrom.apply(known);
         Answer answer = post(http, Witness.request(known, proof, signed.checkpoint()), signed);
@@ -100,25 +100,16 @@ public record WitnessClient(URI prefix) {
         "history has FORKED from what the witness %s saw: %s".formatted(prefix, reason));
   }
 
-  private Answer post(HttpClient http, String body, Checkpoint.Signed signed) {
+  private Answer post(OutsideHttp http, String body, Checkpoint.Signed signed) {
     String endorsement = Base64.getEncoder().encodeToString(signed.endorsement().getBytes(UTF_8));
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create(prefix.toString().replaceAll("/+$", "") + WitnessServer.PATH))
-            .timeout(PATIENCE)
-            .header(Witness.ENDORSEMENT_HEADER, endorsement)
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build();
+    URI address = URI.create(prefix.toString().replaceAll("/+$", "") + WitnessServer.PATH);
     try {
-      HttpResponse<String> response =
-          http.send(
-              request,
-              HttpResponse.BodyHandlers.limiting(
-                  HttpResponse.BodyHandlers.ofString(UTF_8), WitnessServer.MAX_BODY_BYTES));
-      return new Answer(response.statusCode(), response.body());
-    } catch (IOException e) {
+      OutsideHttp.Reply reply =
+          http.post(address, Map.of(Witness.ENDORSEMENT_HEADER, endorsement), body).get();
+      return new Answer(reply.status(), reply.body());
+    } catch (ExecutionException e) {
       throw new UncheckedIOException(
-          new IOException("no answer from the witness " + prefix + ": " + e, e));
+          new IOException("no answer from the witness " + prefix + ": " + e.getCause(), e));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted", e);

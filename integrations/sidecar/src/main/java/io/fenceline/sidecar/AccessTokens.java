@@ -10,6 +10,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.oidc.IssuerTokens;
 import io.fenceline.oidc.IssuerTokens.Invalid;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies one issuer's access tokens, and gives their tickets. Any thread may call it. */
@@ -44,7 +46,13 @@ final class AccessTokens {
   AccessTokens(Guard guard, URI keys, String issuer, String audience) throws IOException {
     this.guard = guard;
     var web =
-        new DefaultResourceRetriever(FETCH_MILLIS, FETCH_MILLIS, IssuerTokens.MAX_KEY_SET_BYTES);
+        new DefaultResourceRetriever(
+            FETCH_MILLIS,
+            FETCH_MILLIS,
+            IssuerTokens.MAX_KEY_SET_BYTES,
+            true,
+            new ReachingSockets(
+                HttpsURLConnection.getDefaultSSLSocketFactory(), InetAddress::getAllByName));
     ResourceRetriever exempt =
         url -> {
           try (Permit.Scope _ = Gate.exempt()) {

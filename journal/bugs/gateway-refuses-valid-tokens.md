@@ -33,3 +33,10 @@ predecessor's, still gets 401 in a second whose fetches are used up. That was le
 
 A token under an unknown key can wait 1.1 s for its 401, and keeps its connection meanwhile. The 1,024 connections can
 hold 64 MiB of unfinished headers.
+
+## A new key with no new id
+
+That case was fixed next. A signature that fails while the keys may not be fetched again now counts as not known yet,
+whatever the key's id. The gateway waits and checks once more, and a sign-in gets 503 and is repeated. A forged token
+under a known id can therefore wait 1.1 s for its 401 too.
+`IssuerTokensTest.aNewKeyWithNoIdIsNotCalledFalseWhileTheKeysCannotBeFetchedAgain` shows it.

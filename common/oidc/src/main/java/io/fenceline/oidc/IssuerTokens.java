@@ -36,7 +36,7 @@ public final class IssuerTokens {
   /** The keys were fetched within the last second, and the token's was not among them. */
   public static final class NoSuchKeyYet extends Invalid {
     NoSuchKeyYet() {
-      super("the issuer has no such key");
+      super("its signature is by none of the issuer's keys");
     }
   }
 
@@ -120,19 +120,19 @@ public final class IssuerTokens {
     if (isSigned(token, known)) {
       return;
     }
-    boolean isOfAnotherKey = Signatures.candidates(token.getHeader(), known.keys()).isEmpty();
-    IssuerKeys.Copy newer = null;
+    IssuerKeys.Copy newer;
     try {
       newer = keys.newerThan(known);
     } catch (IOException e) {
-      if (isOfAnotherKey) {
+      if (Signatures.candidates(token.getHeader(), known.keys()).isEmpty()) {
         throw e;
       }
+      newer = known;
     }
-    if (newer == null && isOfAnotherKey) {
+    if (newer == null) {
       throw new NoSuchKeyYet();
     }
-    if (newer == null || !isSigned(token, newer)) {
+    if (!isSigned(token, newer)) {
       throw new Invalid("its signature is by none of the issuer's keys");
     }
   }

@@ -3,6 +3,7 @@ package io.fenceline.oidc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -98,6 +99,26 @@ class IssuerTokensTest {
 
     assertTaken(signed(header()));
     assertRefused(former);
+  }
+
+  @Test
+  void aNewKeyWithNoIdIsNotCalledFalseWhileTheKeysCannotBeFetchedAgain() throws Exception {
+    String retired = signed(header());
+    rotate();
+    // On a slow machine, the pause between fetches may end in between.
+    for (int tries = 0; tries < 100; tries++) {
+      assertRefused(retired);
+      rotate();
+      String valid = signed(header());
+      Throwable refusal = catchThrowable(() -> tokens.verify(valid));
+      if (refusal != null) {
+        assertThat(refusal).isInstanceOf(IssuerTokens.NoSuchKeyYet.class);
+        Thread.sleep(1_100);
+        assertTaken(valid);
+        return;
+      }
+    }
+    throw new AssertionError("the fetches were never used up");
   }
 
   @ParameterizedTest

@@ -18,8 +18,8 @@ Each part is an ordinary bundle, whose tally already says that it is whole up to
 `from` is the `until` before, and no signed format changes. They go into a zip file, so that older verifiers and the Node
 one can read them once unzipped. The command tries one bundle first, so a case that fitted before gives the same file.
 
-Dropping the last part leaves a true proof of a shorter time, just as a bundle with `--until` is. `verify` accepts it, and
-its title then names that time.
+Dropping the last part leaves a true proof of a shorter time, just as a bundle with `--until` is. `verify` accepted it, and
+its title named that time, until [a later fix](bugs/zip-without-an-end-passes-for-case.md).
 
 ## What is left
 The console saves only one bundle. The Node verifier does not check that parts meet. A large export does not resume, and it

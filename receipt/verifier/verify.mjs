@@ -9,7 +9,7 @@ import { verifyBundle } from './bundle.mjs';
 import { check, plain } from './encodings.mjs';
 import { erasureOf, verifyErasure } from './erasure.mjs';
 import { isList, proofOf, verifyList } from './list.mjs';
-import { holesIn } from './parts.mjs';
+import { holesIn, lostEndsOf } from './parts.mjs';
 import { rollCallOf, verifyReceipt } from './receipt.mjs';
 import { parseKeyFile } from './trust.mjs';
 
@@ -35,7 +35,7 @@ function verify(file, { trust, kept }, parts) {
   const bytes = isList(file) ? undefined : readFileSync(file);
   if (bytes && isBundle(bytes)) {
     const { proven, part } = verifyBundle(bytes, trust, kept, existsSync(erasureOf(file)) ? readFileSync(erasureOf(file)) : undefined);
-    parts.push(part);
+    parts.push({ ...part, file });
     return proven;
   }
   check(bytes?.toString('latin1', 0, 4) !== 'PK\x03\x04', 'it is a zip file, as a bundle in parts is: unzip it, and name all its parts');
@@ -74,7 +74,7 @@ function main() {
       status = 1;
     }
   }
-  for (const hole of holesIn(parts)) {
+  for (const hole of [...holesIn(parts), ...lostEndsOf(parts)]) {
     console.log(`REFUSED ${hole}`);
     status = 1;
   }

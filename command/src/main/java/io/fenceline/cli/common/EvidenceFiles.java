@@ -20,6 +20,12 @@ import java.util.zip.ZipFile;
 public final class EvidenceFiles {
   private static final byte[] ZIP = "PK\3\4".getBytes(US_ASCII);
 
+  /** How the parts' names begin, if a whole case was asked for. */
+  public static final String PART_OF_CASE = "part-";
+
+  /** The same if a range of time was. */
+  public static final String PART_OF_RANGE = "range-";
+
   /** Takes one receipt or one bundle. */
   public interface Reader {
     void read(byte[] bytes) throws IOException, VerificationException;
@@ -60,7 +66,20 @@ public final class EvidenceFiles {
     }
   }
 
-  private static boolean isInParts(byte[] start) {
+  /**
+   * Whether the file goes by a name that stands for all of a case. No part's proof says how many
+   * there were, so only this tells a case that has lost an end from a range that was asked for.
+   */
+  public static boolean standsForWholeCase(Path file, byte[] start) throws IOException {
+    if (!isInParts(start)) {
+      return file.getFileName().toString().matches(PART_OF_CASE + "[0-9]{5}[.]bundle");
+    }
+    try (ZipFile zip = new ZipFile(file.toFile())) {
+      return !zip.stream().allMatch(part -> part.getName().startsWith(PART_OF_RANGE));
+    }
+  }
+
+  public static boolean isInParts(byte[] start) {
     return start.length >= ZIP.length && Arrays.equals(start, 0, ZIP.length, ZIP, 0, ZIP.length);
   }
 }

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -64,6 +65,7 @@ final class BundleCheck {
   record Report(
       Verdict verdict,
       Manifest.Selection selection,
+      boolean standsForCase,
       long lastRevoke,
       Set<String> origins,
       String text) {}
@@ -100,6 +102,12 @@ final class BundleCheck {
     Reading read = new Reading(new BundleVerifier(verifier));
     EvidenceFiles.forEachPart(file, bytes, read);
     BundleParts parts = requireNonNull(read.parts);
+    boolean standsForCase =
+        parts.selection().caseReference() != null && EvidenceFiles.standsForWholeCase(file, bytes);
+    Optional<String> lost = CaseHoles.lostEnd(List.of(parts.selection()));
+    if (standsForCase && EvidenceFiles.isInParts(bytes) && lost.isPresent()) {
+      throw new VerificationException(lost.get(), null);
+    }
     SheetCheck.Result sheet = sheets.isEmpty() ? null : compare(read.revokes, findings);
     String reason = sheet == null ? null : difference(sheet, parts.selection());
     Verdict verdict =
@@ -116,7 +124,8 @@ final class BundleCheck {
             sheet);
     String text =
         BundleText.render(parts) + "\n" + describe(verdict, parts.selection(), read.hasGrowth);
-    return new Report(verdict, parts.selection(), read.lastRevoke, read.origins, text);
+    return new Report(
+        verdict, parts.selection(), standsForCase, read.lastRevoke, read.origins, text);
   }
 
   /** Verifies each part, and keeps only what they come to. */
@@ -204,7 +213,6 @@ final class BundleCheck {
           "NOT VERIFIED %s: %s. With --json, all are listed."
               .formatted(verdict.file(), verdict.reason()));
     } else {
-      // No part says how many there were, so a file that lacks its first or last ones is a range.
       boolean isRange = of.from() != null || of.until() != null;
       lines.add(
           "VERIFIED %s: all %,d revokes, with their outcomes, are signed by the cluster, and none %swas dropped since the export. Signers: %s."

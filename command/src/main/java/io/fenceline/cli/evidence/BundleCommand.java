@@ -5,6 +5,7 @@ import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.fenceline.cli.common.ClientCommand;
+import io.fenceline.cli.common.EvidenceFiles;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.witness.WitnessClient;
 import io.fenceline.client.FencelineClient;
@@ -124,12 +125,12 @@ public final class BundleCommand extends ClientCommand {
       BundleParts parts;
       try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partial))) {
         zip.setLevel(Deflater.NO_COMPRESSION);
-        parts = new BundleParts(savePart(client, all, kept, zip, 1));
+        parts = new BundleParts(savePart(client, all, kept, zip, nameOfPart(1)));
         while (!Objects.equals(parts.selection().until(), end(all))) {
           note("%,d revokes".formatted(parts.summary().revokes()));
           var rest =
               new Manifest.Selection(all.caseReference(), parts.selection().until(), all.until());
-          parts.add(savePart(client, rest, kept, zip, parts.count() + 1));
+          parts.add(savePart(client, rest, kept, zip, nameOfPart(parts.count() + 1)));
         }
       }
       DurableFiles.sync(partial);
@@ -138,6 +139,13 @@ public final class BundleCommand extends ClientCommand {
     } finally {
       Files.deleteIfExists(partial);
     }
+  }
+
+  private String nameOfPart(int number) {
+    return (from == null && until == null
+            ? EvidenceFiles.PART_OF_CASE
+            : EvidenceFiles.PART_OF_RANGE)
+        + "%05d.bundle".formatted(number);
   }
 
   /** As a manifest holds it. */
@@ -150,10 +158,10 @@ public final class BundleCommand extends ClientCommand {
       Manifest.Selection rest,
       Checkpoint.@Nullable Signed kept,
       ZipOutputStream zip,
-      int number)
+      String name)
       throws IOException {
     Bundle part = finished(client, firstPart(client, rest), kept);
-    zip.putNextEntry(new ZipEntry("part-%05d.bundle".formatted(number)));
+    zip.putNextEntry(new ZipEntry(name));
     zip.write(BundleFile.write(part));
     return part;
   }

@@ -10,7 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
-/** Finds the times that several bundles of one case leave out between them. */
+/** Finds the times that several bundles of one case leave out. */
 final class CaseHoles {
   private CaseHoles() {}
 
@@ -24,6 +24,21 @@ final class CaseHoles {
         .stream()
         .flatMap(parts -> first(parts).stream())
         .toList();
+  }
+
+  /** What bundles that stand for one whole case lack of its start or its end, in words. */
+  static Optional<String> lostEnd(List<Selection> parts) {
+    String lost = "";
+    if (parts.stream().allMatch(part -> part.from() != null)) {
+      lost = "first";
+    } else if (parts.stream().allMatch(part -> part.until() != null)) {
+      lost = "last";
+    }
+    return lost.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the case's %s part is missing. If only a range of time was asked for, unzip it and rename each part-NNNNN.bundle to range-NNNNN.bundle"
+                .formatted(lost));
   }
 
   private static Optional<Selection> first(List<Selection> parts) {

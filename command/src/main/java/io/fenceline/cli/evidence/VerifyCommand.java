@@ -1,6 +1,7 @@
 package io.fenceline.cli.evidence;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
@@ -22,6 +23,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -98,7 +101,23 @@ public final class VerifyCommand extends BaseCommand {
               .formatted(hole.from(), hole.until()));
       exit = Exit.REFUSED;
     }
-    return exit;
+    return haveBothEnds() ? exit : Exit.REFUSED;
+  }
+
+  /** Of each case whose zip file's parts were named one by one. */
+  private boolean haveBothEnds() {
+    Map<String, List<Manifest.Selection>> cases =
+        checked.stream()
+            .filter(BundleCheck.Report::standsForCase)
+            .map(BundleCheck.Report::selection)
+            .collect(groupingBy(part -> requireNonNull(part.caseReference())));
+    boolean all = true;
+    for (var each : cases.entrySet()) {
+      Optional<String> lost = CaseHoles.lostEnd(each.getValue());
+      lost.ifPresent(reason -> refuse("the parts of case " + each.getKey(), reason));
+      all &= lost.isEmpty();
+    }
+    return all;
   }
 
   private boolean check(Verifier verifier, Path file, byte[] bytes) throws IOException {

@@ -90,11 +90,11 @@ class BreachDayIT {
         .contains("all 210,000 revokes", "each of your 210,000 rows")
         .doesNotContain("\" until", "ONLY PART");
     assertThat(shell.fenceline("verify " + without(2)).expect(1).out()).contains("was dropped");
-    JsonNode shortened = shell.ok("verify --json " + without(parts)).json();
-    assertThat(shortened.at("/summary/revokes").asInt()).isLessThan(LARGE_CASE);
-    assertThat(shortened.at("/selection").has("until")).isTrue();
-    assertThat(shell.ok("verify " + without(1)).out())
-        .contains("ONLY PART of the case")
+    JsonNode shortened = shell.fenceline("verify --json " + without(parts)).expect(1).json();
+    assertThat(shortened.get("verified").asBoolean()).isFalse();
+    assertThat(shortened.get("reason").asText()).contains("last part is missing");
+    assertThat(shell.fenceline("verify " + without(1)).expect(1).out())
+        .contains("first part is missing")
         .doesNotContain("none was dropped");
   }
 

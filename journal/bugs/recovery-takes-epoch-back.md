@@ -27,3 +27,16 @@ would rewrite every live grant's row, and refuse every first grant that names no
 
 A table does not show a revoke that ended nothing, or one of a grant that was first given in the gap, and an app's
 revokes are still repeated only once. Such an epoch goes back. The manual has callers look each grant up anew.
+
+## Why the rest stays
+
+Take two runs with the same backup. In one, the gap gave Bob's grant in epoch 0 and revoked it, and a caller repeats that
+request. In the other, the gap had nothing of Bob, and he now consents for the first time. A table has no names, so the
+recovered log and the request are the same in both. Refusing the one refuses the other.
+
+So the only fix is that of a restore: no request that names epoch 0, or none, is ever granted again. That would stop every
+portal that grants without a lookup from taking a new patient, for good, to guard against a caller that resends a request
+which had been answered, with a token that was issued after the recovery. It was not built. An exported receipt does
+name Bob, and `recover apply --evidence` raises his epoch.
+
+`RestoreStepsIT.aRepeatedRequestDoesNotGiveAgainWhatTheGapGaveAndRevoked` is the expected failure.

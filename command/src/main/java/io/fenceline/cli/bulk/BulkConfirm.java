@@ -1,16 +1,23 @@
 package io.fenceline.cli.bulk;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
 import io.fenceline.client.Recovered;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +87,49 @@ public record BulkConfirm(
       }
     }
     return new Result(report.outcome(dryRun, null, null), contradicted, doubtedEnds);
+  }
+
+  /**
+   * The grants that a run would confirm with an end well before the export's, each as a request
+   * that extends it. Less than a day may only be how the export writes its dates.
+   */
+  public List<Grant> lostExtensions(Instant gap) throws IOException {
+    if (!file.hasEnds()) {
+      return List.of();
+    }
+    RepeatedGrants repeated = new RepeatedGrants(file);
+    Map<Target, Grant> found = new LinkedHashMap<>();
+    file.forEachBatch((_, batch) -> {
+      List<Row> rows =
+          batch.stream()
+              .filter(row -> !row.isOver(exported) && repeated.grant(row).ends() != null)
+              .toList();
+      List<GrantState> states = ask(Lists.transform(rows, Row::target), client::lookUpBatch);
+      List<Recovered.Standing> standings = new ArrayList<>();
+      List<Grant> later = new ArrayList<>();
+      for (int i = 0; i < rows.size(); i++) {
+        Row row = rows.get(i);
+        Instant known = states.get(i).ends();
+        Instant shown = Objects.requireNonNull(repeated.grant(row).ends());
+        if (known != null && shown.isAfter(known.plus(1, ChronoUnit.DAYS))) {
+          standings.add(standing(row, shown, gap));
+          later.add(new Grant(row.canonicalTarget(), states.get(i).epoch(), shown, known));
+        }
+      }
+      List<Recovered.Outcome> outcomes =
+          ask(standings, part -> client.confirm(part, exported, true));
+      for (int i = 0; i < later.size(); i++) {
+        if (outcomes.get(i) == Recovered.Outcome.CONFIRMED) {
+          found.put(later.get(i).target(), later.get(i));
+        }
+      }
+    });
+    return List.copyOf(found.values());
+  }
+
+  private static <T, R> List<R> ask(
+      List<T> items, Function<List<T>, CompletableFuture<List<R>>> call) {
+    return items.isEmpty() ? List.of() : FencelineClient.await(BatchSplitter.call(items, call));
   }
 
   /** An end before the gap may be an earlier period's, so it is a doubt and must end nothing. */

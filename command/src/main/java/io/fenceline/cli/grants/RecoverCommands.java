@@ -1,6 +1,7 @@
 package io.fenceline.cli.grants;
 
 import static io.fenceline.client.FencelineClient.await;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Range;
 import io.fenceline.base.Texts;
@@ -13,6 +14,7 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.SheetOptions;
 import io.fenceline.cli.grants.RecoveredGrants.Shown;
+import io.fenceline.client.Grant;
 import io.fenceline.client.Recovered;
 import io.fenceline.client.Targets;
 import io.fenceline.fhir.SharedZone;
@@ -24,8 +26,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -207,6 +211,12 @@ public final class RecoverCommands {
             "an earlier end",
             "it has been extended, and otherwise revoke it, or lift the hold and grant it with that end");
 
+    private static final Doubt LATER_END =
+        new Doubt(
+            "extended-",
+            "a later end",
+            "it was extended to that, which is now its end, and otherwise first revoke it or grant it with its true end");
+
     @Parameters(
         paramLabel = "FILE",
         arity = "1..*",
@@ -277,15 +287,17 @@ public final class RecoverCommands {
               .map(gap -> consents ? gap : Range.greaterThan(gap.lowerEndpoint()))
               .toList();
       BulkConfirm.Result result;
+      boolean held;
       try (RowReport rowReport = new RowReport(rows.rows(), report, this::note)) {
-        result = new BulkConfirm(client(), rows, rowReport, exported, dryRun).run(doubtful);
+        BulkConfirm run = new BulkConfirm(client(), rows, rowReport, exported, dryRun);
+        held = holdAndExtend(grants, run.lostExtensions(doubtful.getLast().lowerEndpoint()));
+        result = run.run(doubtful);
       }
       Map<Target, Instant> contradicted = grants.eachByItsGeneration(result.contradicted());
-      boolean held = false;
       try {
-        held = holdAgain(grants, contradicted, BREAK);
+        held |= !holdAgain(grants, contradicted, BREAK).isEmpty();
       } finally {
-        held |= holdAgain(grants, result.doubtedEnds(), EARLIER_END);
+        held |= !holdAgain(grants, result.doubtedEnds(), EARLIER_END).isEmpty();
       }
       BulkSummary summary = result.summary();
       int left = state().unconfirmed();
@@ -295,11 +307,26 @@ public final class RecoverCommands {
       return held || summary.needsAttention() ? Exit.LOOK_AGAIN : Exit.DONE;
     }
 
-    /** Returns whether any is held. A hold that the operator has lifted is not placed again. */
-    private boolean holdAgain(RecoveredGrants grants, Map<Target, Instant> times, Doubt doubt)
+    /**
+     * The gap may have extended these, or the export may be wrong. The old end would revoke them
+     * and the new one would lengthen access, so they get the new one under a hold.
+     */
+    private boolean holdAndExtend(RecoveredGrants grants, List<Grant> extensions)
+        throws IOException {
+      Map<Target, Instant> ends = new LinkedHashMap<>();
+      extensions.forEach(one -> ends.put(one.target(), one.ends()));
+      Set<Target> held = holdAgain(grants, ends, LATER_END);
+      if (!dryRun) {
+        grants.extend(extensions.stream().filter(one -> held.contains(one.target())).toList());
+      }
+      return !held.isEmpty();
+    }
+
+    /** Returns those that are held. A hold that the operator has lifted is not placed again. */
+    private Set<Target> holdAgain(RecoveredGrants grants, Map<Target, Instant> times, Doubt doubt)
         throws IOException {
       if (times.isEmpty()) {
-        return false;
+        return Set.of();
       }
       List<Shown> shown =
           times.entrySet().stream()
@@ -325,7 +352,7 @@ public final class RecoverCommands {
                         grants.caseReference(),
                         doubt.remedy())));
       }
-      return !held.isEmpty();
+      return held.stream().map(Shown::target).collect(toSet());
     }
   }
 

@@ -15,6 +15,7 @@ import io.fenceline.cli.bulk.SheetCheck;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.Grant;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Problem;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -115,6 +117,13 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
               return client.revokeOnly(grant.target(), only, key, caseReference).complete();
             })
         .size();
+  }
+
+  /** Each names the end that it replaces, so it gives nothing anew and undoes no later move. */
+  void extend(List<Grant> extensions) {
+    for (List<Grant> some : Lists.partition(extensions, AT_ONCE)) {
+      await(client.grantBatch(some, false, Set.of(), UUID.randomUUID().toString()));
+    }
   }
 
   /** The gap of each lost log, with the latest last. A generation is an index in this list. */

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.TicketTags;
 import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.Wait;
 import io.fenceline.protocol.LostTable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -116,6 +121,70 @@ class RestoreStepsIT extends OnSite {
             .isEqualTo(2);
       }
     }
+  }
+
+  @Test
+  void aGrantThatTheGapMayHaveExtendedIsHeldAndNotRevokedAtItsOldEnd() throws Exception {
+    Instant old = Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
+    Instant later = old.plus(30, ChronoUnit.DAYS);
+    Target ann = Targets.grant("ann", "sleep", "labs");
+    Target bob = Targets.grant("bob", "sleep", "labs");
+    Target cy = Targets.grant("cy", "sleep", "labs");
+    String ticket = client.grant(new Grant(ann, 0).until(old)).get();
+    client.grant(new Grant(bob, 0).until(old)).get();
+    client.grant(new Grant(cy, 0).until(later)).get();
+    recoverWithNoTable(new Recovery(site).backUp());
+    Files.writeString(
+        site.file("export.csv"),
+        """
+        patient,app,scope,since,ends
+        ann,sleep,labs,2020-01-01T00:00:00Z,%s
+        bob,sleep,labs,2020-01-01T00:00:00Z,
+        cy,sleep,labs,2020-01-01T00:00:00Z,%s
+        """
+            .formatted(later, later.plusSeconds(3_600)));
+    Wait.until("the old end", Site.PATIENCE, () -> Instant.now().isAfter(old));
+
+    String confirm = "recover confirm export.csv --exported " + Instant.now();
+    site.run(4, confirm + " --dry-run");
+    assertThat(client.lookUp(ann).get().ends()).isEqualTo(old);
+    assertThat(site.run(4, confirm)).contains("'ann'", "a later end", "is HELD");
+    client.confirmTime(Instant.now()).get();
+
+    Wait.until("bob's end", Site.PATIENCE, () -> client.lookUp(bob).get().epoch() == 1);
+    assertThat(client.lookUp(cy).get()).matches(state -> state.hold() == null);
+    assertThat(client.lookUp(cy).get().ends()).isEqualTo(later);
+    Hold hold =
+        client.holdsOf("ann").get().stream()
+            .filter(each -> each.caseReference().startsWith("recovery-"))
+            .findAny()
+            .orElseThrow();
+    client.lift(hold.id(), "it was extended").get();
+    Wait.until("no hold", Site.PATIENCE, () -> client.lookUp(ann).get().hold() == null);
+    assertThat(client.lookUp(ann).get()).isEqualTo(new GrantState(0, ticket, later, null));
+  }
+
+  @Test
+  @KnownBug(name = "recovery-takes-epoch-back", failsWith = "a request from before the revoke")
+  void aRepeatedRequestDoesNotGiveAgainWhatTheGapGaveAndRevoked() throws Exception {
+    grant("ann");
+    Path backup = new Recovery(site).backUp();
+    Target bob = Targets.grant("bob", "sleep", "labs");
+    client.grant(new Grant(bob, 0)).get();
+    client.revoke(bob).await();
+    recoverWithNoTable(backup);
+
+    assertThat(client.grantBatch(List.of(new Grant(bob, 0)), false).get().conflicts())
+        .as("a request from before the revoke")
+        .hasSize(1);
+  }
+
+  private void recoverWithNoTable(Path backup) throws Exception {
+    new Recovery(site).loseEveryNode();
+    site.run(0, "recover start --old-log-is-off " + backup);
+    site.startNodes(FOUNDERS);
+    openClient();
+    site.run(0, "recover apply --no-table");
   }
 
   @Test

@@ -20,7 +20,7 @@ in that copy.
 
 ## Test
 
-None in the project. The tester's script restores in the changed directory, so it still shows the fault with 0.5.1.
+`ClusterDirectoryTest.release051CanReadTheKeyFile` is an expected failure, by the rule of that release's reader. The tester's script restores in the changed directory, so it still shows the fault with 0.5.1.
 
 ## Cost, and what is left
 

@@ -6,7 +6,7 @@ A fixer, a model, while [having such a batch tried first](refused-batch-closes-h
 
 ## How it showed
 
-It was not run.
+A test lets another caller use up a limit just before the hold is closed.
 
 ## Cause
 
@@ -17,9 +17,13 @@ The trial, the closing and the grant are three steps, and another caller can use
 None. Closing the holds in the grant's own entry would end it: see [the note on authorising
 writes](../authorising-writes.md).
 
+Two cheaper ways were weighed on paper. Granting the other items first only moves the race, since the held item may need a
+number too, and the batch would then be half done. Putting the hold back after a refusal cannot undo a closing that was a
+revoke, and lets a held ticket work in between.
+
 ## Test
 
-None.
+`WritesTest.norDoesOneThatMeetsALimitOnlyAfterItsTrial`, as an expected failure.
 
 ## Cost, and what is left
 

@@ -8,6 +8,7 @@ import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.cli.local.FleetCredentials;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.SigningKey;
 import io.fenceline.receipt.Verifier;
@@ -58,6 +59,15 @@ class ClusterDirectoryTest {
     assertThat(sameInode).hasContent(before);
     assertThat(real).content().contains(node(4).api());
     assertThat(Files.getPosixFilePermissions(real)).isEqualTo(permissions);
+  }
+
+  /** That release's restore gives its nodes this file, and they refuse any other kind of line. */
+  @Test
+  @KnownBug(name = "going-back-starts-no-node", failsWith = "the lines that release 0.5.1 knows")
+  void release051CanReadTheKeyFile() throws IOException {
+    assertThat(Files.readAllLines(files.publicKeyFile()).stream().skip(1))
+        .as("the lines that release 0.5.1 knows")
+        .allMatch(line -> line.matches("(withdrawn|witness) .*"));
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ final class LaggingApi implements AutoCloseable {
 
   final Http http;
   final List<String> changes = new CopyOnWriteArrayList<>();
+
+  /** Runs before each request that it passes to the leader. */
+  volatile Consumer<Request> beforeSubmit = _ -> {};
+
   private final LogNode leader;
   private final HttpApi api;
   private volatile @Nullable Map<String, String> stale;
@@ -78,6 +83,8 @@ final class LaggingApi implements AutoCloseable {
       return seen;
     } else if (method.getName().equals("catchUp")) {
       catchUp();
+    } else if (method.getName().equals("submit")) {
+      beforeSubmit.accept((Request) arguments[0]);
     } else if (WORK.contains(method.getName())) {
       changes.add(method.getName());
     }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Issuer;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.HostCertificates;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -23,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -424,6 +426,37 @@ class WritesTest {
 
     assertThat(send(confined, batch + tooMany.getFirst() + "]}", name).status()).isEqualTo(200);
     assertThat(send(admin, "POST /v1/lookups {" + ANN + "}", name).json().has("hold")).isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "refused-batch-can-race-a-limit", failsWith = "the hold of a refused batch")
+  void norDoesOneThatMeetsALimitOnlyAfterItsTrial() throws Exception {
+    Token confined =
+        cluster.files.issueToken(
+            "ward", Set.of(Role.GRANT), Apps.only(List.of(name)), Duration.ofDays(1));
+    String other = "{'patient':'other','app':'NAME','scope':'s%d'}";
+    String toTheLimit =
+        IntStream.range(0, 1_000).mapToObj(other::formatted).collect(Collectors.joining(","));
+    follower.beforeSubmit =
+        request -> {
+          if (request.getLift().getRank() > 0) {
+            must("POST /v1/grants/batch {'grants':[" + toTheLimit + "]}");
+          }
+        };
+    String batch = "POST /v1/grants/batch {'grants':[{" + ANN + ",'closes':HOLD},%s]}";
+    Http.Response reply;
+    try {
+      reply = send(follower.http.as(confined.text()), batch.formatted(other.formatted(-1)), name);
+    } finally {
+      follower.beforeSubmit = _ -> {};
+    }
+
+    if (reply.status() != 200) {
+      assertThat(reply.detail()).contains("past a limit");
+      assertThat(send(admin, "POST /v1/lookups {" + ANN + "}", name).json().has("hold"))
+          .as("the hold of a refused batch")
+          .isTrue();
+    }
   }
 
   private List<Object> state() {

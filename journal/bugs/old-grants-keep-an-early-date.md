@@ -1,4 +1,4 @@
-# Open: a grant that an earlier release dated early keeps that date
+# A grant that an earlier release dated early could be revoked by an older denial
 
 ## Who found it
 
@@ -14,12 +14,16 @@ The row has only the date, and nothing of how wide its request's interval was.
 
 ## Fix
 
-None. Doubting every older date would turn each denial of an older grant into a hold, for years.
+The first judgement was that doubting every older date would turn each denial of an older grant into a hold, for years.
+That was wrong, because the doubt has an end: every such grant was made before the upgrade. The ledger notes the date of
+its first request of version 9, and lists it as `granted_before` for the grants that are dated earlier. The loader revokes
+only by that bound. It still goes by the grant's own date where the outcome is a hold or a note.
 
 ## Test
 
-None.
+`EndingsTest.aGrantThatTheLastReleaseDatedGetsTheUpgradeForABound` has the ledger's part, and `OldDatesIT` the loader's.
 
 ## Cost, and what is left
 
-Preview a load with `--dry-run` if a host's clock was behind.
+A denial that is dated before the upgrade, and is first loaded after it, only holds a grant that was made by other means.
+`--overrule` revokes it. Load what is pending before you upgrade. A connector of 0.6.0 does not read the bound.

@@ -24,5 +24,5 @@ A request's entry carries the time by which the leader decides, and a grant is d
 
 ## Cost, and what is left
 
-About 30 bytes more in each entry of requests. Not timed. A grant that an earlier release dated early keeps that date.
-Nothing marks those grants, and doubting every old date would turn every denial of an old grant into a hold.
+About 30 bytes more in each entry of requests. Not timed. A grant that an earlier release dated early keeps that date,
+and needed [a further fix](old-grants-keep-an-early-date.md).

@@ -75,7 +75,7 @@ final class ExportAge {
       return false;
     }
     Instant denied = plan.denialTime(denial);
-    return (plan.held.isOlderThan(grant, denied) || !plan.held.wasMadeAfter(grant, denied))
+    return (plan.held.isDatedBefore(grant, denied) || !plan.held.wasMadeAfter(grant, denied))
         && plan.change.given().stream()
             .map(Given::consent)
             .noneMatch(one -> gives(one, names(grant)) && one.decided().first().isAfter(denied));

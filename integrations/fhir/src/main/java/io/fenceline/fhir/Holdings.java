@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One patient's grants as the log has them, and the Consents' claims on them. */
@@ -127,6 +128,16 @@ final class Holdings {
    * made later may still rest on an older consent, so the opposite is never known from the times.
    */
   boolean isOlderThan(Target live, Instant decided) {
+    return isBefore(
+        live, decided, one -> Objects.requireNonNullElse(one.grantedBefore(), one.granted()));
+  }
+
+  /** The same by the grant's own date, which a slow host could make early up to release 0.6.0. */
+  boolean isDatedBefore(Target live, Instant decided) {
+    return isBefore(live, decided, ListedGrant::granted);
+  }
+
+  private boolean isBefore(Target live, Instant decided, Function<ListedGrant, Instant> date) {
     // FHIR's times often leave out the fraction of a second.
     boolean whole = decided.equals(decided.truncatedTo(ChronoUnit.SECONDS));
     Instant until = decided.plusMillis(whole ? 1_000 : 1);
@@ -135,7 +146,7 @@ final class Holdings {
         .filter(one -> one.target().equals(live) && one.live())
         .anyMatch(one ->
             one.granted() != null
-                ? one.granted().isBefore(until)
+                ? date.apply(one).isBefore(until)
                 // Release 0.2.0 granted from Consents too, and kept no record of it.
                 : shared || (one.grantedBefore() != null && one.grantedBefore().isBefore(until)));
   }
@@ -149,15 +160,17 @@ final class Holdings {
    * Whether it was made while the log doubted the time, so that no outside time is surely older.
    */
   boolean isDatedInDoubt(Target grant) {
-    return listed().stream()
-        .anyMatch(one ->
-            one.target().equals(grant) && one.granted() != null && one.grantedBefore() != null);
+    return listed().stream().anyMatch(one -> one.target().equals(grant) && isDatedInDoubt(one));
+  }
+
+  private static boolean isDatedInDoubt(ListedGrant grant) {
+    return grant.granted() != null && grant.granted().equals(grant.grantedBefore());
   }
 
   /** A time that had come when the grant was made, which is the first of all if none is known. */
   private Instant made(Target grant) {
     return listed().stream()
-        .filter(one -> one.target().equals(grant) && one.grantedBefore() == null)
+        .filter(one -> one.target().equals(grant) && !isDatedInDoubt(one))
         .map(ListedGrant::granted)
         .filter(Objects::nonNull)
         .findFirst()

@@ -340,7 +340,7 @@ final class Pauses {
                     || !held.isMadeAgainSince(grant, denial.version().updated()))
             .filter(grant ->
                 held.isDatedInDoubt(grant)
-                    || held.isOlderThan(
+                    || held.isDatedBefore(
                         grant, denial.loaded().plusSeconds(ConsentReader.CLOCK_SLACK_SECONDS)));
     Stream<Target> permittedEarlier =
         plan.givers.entrySet().stream()

@@ -459,7 +459,7 @@ final class Plan {
 
         String then = claimed ? ", and ends whole" : "; deny the app, or revoke that grant";
         findings.report(consent, REFUSED, null, PART_DENIED + then);
-        if (!claimed && (isNew || held.isOlderThan(live, decided))) {
+        if (!claimed && (isNew || held.isDatedBefore(live, decided))) {
           tooWide.computeIfAbsent(consent.id(), none -> new ArrayList<>()).add(live);
         }
       } else if (!claimed && !disputes.containsKey(live)) {

@@ -57,7 +57,7 @@ final class Review {
       if (!mayMean(grant, live)) {
         continue;
       }
-      if (held.isOlderThan(live, withdrawn)) {
+      if (held.isDatedBefore(live, withdrawn)) {
         findings.report(consent, DOUBTFUL, null, ALIKE);
       } else if (plan.isNew(consent, grant) || change.isUnfinished(consent)) {
         findings.doubtOnce(consent, ALIKE);

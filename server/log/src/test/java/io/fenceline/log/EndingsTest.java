@@ -240,8 +240,28 @@ class EndingsTest extends OnOneNode {
     assertThat(list("new").getListed(0).getGrantedBeforeMillis()).isZero();
   }
 
+  /** A slow host may have made the date of such a grant early by any amount. */
+  @Test
+  void aGrantThatTheLastReleaseDatedGetsTheUpgradeForABound() throws IOException {
+    act(new Random(9), 200);
+    state.close();
+    state = open(directory.resolve("upgraded"));
+    state.load(unzip("/snapshot-of-0.2.0.zip"));
+    askAt(1_000, granting(target("old", "new", "labs"), 0), 8);
+    askAt(5_000, granting(target("new", "new", "labs"), 0));
+    askAt(6_000, granting(target("old", "new", "labs"), 0));
+
+    assertThat(list("old").getListed(0).getGrantedMillis()).isEqualTo(1_000);
+    assertThat(list("old").getListed(0).getGrantedBeforeMillis()).isEqualTo(5_000);
+    assertThat(list("new").getListed(0).getGrantedBeforeMillis()).isZero();
+  }
+
   private void askAt(long millis, Request request) {
-    LogEntry.Builder entry = LogEntry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
+    askAt(millis, request, Ledger.FORMAT_VERSION);
+  }
+
+  private void askAt(long millis, Request request, int version) {
+    LogEntry.Builder entry = LogEntry.newBuilder().setVersion(version);
     entry
         .getRequestBuilder()
         .setRequest(request)

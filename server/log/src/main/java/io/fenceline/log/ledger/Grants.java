@@ -40,6 +40,9 @@ final class Grants {
   /** From here on, a withdrawal refuses a grant, and a key keeps what holds have refused. */
   private static final int FIRST_VERSION_OF_REFUSALS = 6;
 
+  /** From here on, a minority of wrong clocks moves no grant's date. */
+  private static final int FIRST_VERSION_OF_SURE_DATES = 9;
+
   private final Rows rows;
   private final Epochs epochs;
   private final GrantNumbers numbers;
@@ -80,6 +83,22 @@ final class Grants {
     if (head.getUndatedBeforeMillis() == 0 && isRecording()) {
       head.setUndatedBeforeMillis(Math.ceilDiv(ordered.getLatestMicros(), 1_000));
     }
+    if (head.getLooselyDatedBeforeMillis() == 0
+        && RowsVersion.entries(head) >= FIRST_VERSION_OF_SURE_DATES) {
+      head.setLooselyDatedBeforeMillis(
+          head.getGrantCount() == 0 ? 1 : RequestTime.stampMicros(ordered) / 1_000);
+    }
+  }
+
+  /** A time before which a live grant was made, or 0 if its own date is sure. */
+  private long grantedBeforeMillis(GrantRow grant) {
+    long millis = grant.getGrantedMillis();
+    if (millis == 0) {
+      return head.getUndatedBeforeMillis();
+    } else if (grant.getGrantedInDoubt()) {
+      return millis;
+    }
+    return millis < head.getLooselyDatedBeforeMillis() ? head.getLooselyDatedBeforeMillis() : 0;
   }
 
   List<GrantState> lookup(List<Target> targets, ReadAhead ahead) {
@@ -133,9 +152,6 @@ final class Grants {
                 .setScope(grant.getScope())
                 .build();
         List<Integer> spellings = epochs.find(patient, named);
-        boolean undated = epochs.isLive(grant) && grant.getGrantedMillis() == 0;
-        long atLatest =
-            epochs.isLive(grant) && grant.getGrantedInDoubt() ? grant.getGrantedMillis() : 0;
         HoldStub hold = holdOver(patient, named);
         listed.add(
             ListedGrant.newBuilder()
@@ -149,7 +165,7 @@ final class Grants {
                 .setHold(hold.getId())
                 .setHoldCase(hold.getCaseReference())
                 .setUnconfirmed(epochs.isLive(grant) && recoveries.isUnconfirmed(grant))
-                .setGrantedBeforeMillis(undated ? head.getUndatedBeforeMillis() : atLatest)
+                .setGrantedBeforeMillis(epochs.isLive(grant) ? grantedBeforeMillis(grant) : 0)
                 .build());
       }
     }

@@ -18,8 +18,8 @@ covers every clock at the least disagreement, which keeps it true. Other readers
 | The status | Is there a doubt? | A time that was not committed while nodes disagreed | One that always is |
 | A denial against a revoke | Was the revoke surely later? | The late edge | The early edge, or the next grant's date |
 | A retired store against a revoke | Which came first? | Two late edges | Positions |
-| A permit against a revoke | May the revoke have been later? | The late edge | The same: [open](bugs/fast-host-clock-refuses-newer-permit.md) |
-| A store's time to erase | Since when is it owed? | The late edge | The same |
+| A permit against a revoke | May the revoke have been later? | The late edge | [`DecidedTime`](bugs/fast-host-clock-refuses-newer-permit.md), which the history keeps |
+| A store's time to erase | Since when is it owed? | The late edge | [The same](bugs/fast-host-clock-puts-erasure-off.md) |
 
 ## The rule
 - `WallClocks` takes order statistics of the nodes' present readings, with no test of agreement. With all nodes heard, that is the median.
@@ -75,8 +75,8 @@ A new tester broke the change three times within half an hour, and found two rea
 - **I thought that the new doubt replaced the cap** on how far leases lead revokes. [It does not](bugs/trickle-of-ends-stops-all-leases.md) when readings are slow.
 - I had read the erasure report's late edges as true bounds, and missed that [two of them were compared](bugs/fast-host-clock-hides-retired-store.md).
 
-So the change has not yet survived a tester with one wrong clock. The history still keeps only a receipt's interval, and each reader outside the log
-must work round that. Keeping the decided time with each revoke is the next step.
+So the change has not yet survived a tester with one wrong clock. The history kept only a receipt's interval, and each reader outside the log
+had to work round that. It now [keeps the decided time](bugs/fast-host-clock-refuses-newer-permit.md) too.
 
 ## What it costs
 - Entries have version 9, and an entry of requests is about 30 bytes longer. The leader works out one more time for each.

@@ -1,24 +1,36 @@
-# Open: a report of erasure needs the first era
+# A report of erasure needed the first era
 
 ## Who found it
 
-A tester, a model, as a lead from reading 0.6.0. A second reading agreed, and it has not been run.
+A tester, a model, as a lead from reading 0.6.0.
 
-## How it would show
+## How it showed
 
-Once the archive has lost the first era's file for good, `erasure show` without a case fails. It signs nothing false.
+Once the archive had lost the first era's file for good, `erasure show` failed, although every store had erased.
 
 ## Cause
 
-The report looks for the very first revoke, to leave out the stores that were retired before it. Its search for the last
-revoke also halves the whole history, and so can land in any old era.
+The report looked for the very first revoke, to leave out the stores that were retired before it. Its search for the last
+revoke also halved the whole history, and so could land in any old era.
 
-## What was weighed
+## Fix
 
-Nothing was built. Taking the lost era's start for its first revoke would sign a `due` that is too early, and could call a
-store overdue that is not. The better way is to search backwards from the end in doubling steps, and to look for the first
-revoke only if a store is retired or has stated nothing. It would still fail in those two cases.
+The last revoke is looked for era by era, from the newest. A first revoke that may be in an unreadable era is known only
+to lie between two bounds: the very next position at the start of time, and the first revoke that can be read. The
+ledger is asked for both reports. If they agree, nothing in that era could change the answer.
+
+The first plan was to look for the first revoke only if a store is retired or has stated nothing. Any old cluster has a
+retired store, so it would nearly always have failed. It would also have repeated the ledger's rules in the API.
+
+A second fault was found by reading. The API learned how far the stores had stated from a report of the last revoke
+alone, which leaves out a store that was retired before it. Such a store's `due` could then be too late. That first
+report now covers all revokes.
 
 ## Test
 
-None. It needs a cluster whose first era is only in the archive.
+`ErasureIT.aReportNeedsALostEraOnlyIfItsAnswerRestsOnThat` archives an era and deletes its files.
+
+## Cost, and what is left
+
+A report beside an unreadable era takes two more reads. It still fails, and names the file, if a store's time runs from a
+revoke in that era.

@@ -1,4 +1,4 @@
-# Open: one fast host makes the loader refuse a newer permit
+# One fast host made the loader refuse a newer permit
 
 ## Who found it
 
@@ -11,17 +11,28 @@ clock was mended.
 
 ## Cause
 
-A permit must be surely later than the last revoke, and a receipt's late edge is all that the history keeps.
+A permit must be surely later than the last revoke, and a receipt's late edge was all that the history kept.
 
 ## Fix
 
-None yet, for lack of time. The early edge would let an old permit undo a revoke beside a slow host. The history would
-have to keep each revoke's decided time, and give it with a search.
+`DecidedTime` is the late edge, or a second after the latest time that the leader held possible if that is earlier. The
+history stores it for a request only where the two differ. A search for a patient gives it as `accepted_by`, and the
+loader orders a permit by that.
+
+| Option | Why not |
+| --- | --- |
+| The early edge | It would let an old permit undo a revoke beside a slow host. |
+| A field of the receipt | It needs a new format of leaves, and both verifiers, for something that no auditor relies on. |
+| A field of every chunk | Every revoke would pay for a rare fault. A record of its own may also be lost, since the late edge is as true. |
+| No second of slack | Nearly every request between regions would need the record. |
 
 ## Test
 
-It has only the tester's script.
+`WrongHostClockIT.onlyAPermitThatIsNewerThanARevokeGivesItsGrantAgain`, with a fast host and with a slow one.
 
 ## Cost, and what is left
 
-The command names the refusal. A direct grant or a later Consent works.
+The record takes about 30 bytes for each request beside a wrong clock, and such a search reads one more key for each
+receipt. Neither was timed. A revoke that 0.6.0 accepted keeps its late edge. If most nodes' clocks are behind and have
+never stepped, the decided time is early, as every end is then late. A permit from within that error before a revoke can
+then undo it, which one right host used to prevent.

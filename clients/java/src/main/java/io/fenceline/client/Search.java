@@ -4,6 +4,7 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public record Search(
    *     patient, and neither ended nor held such a grant of this patient
    * @param perhapsUnaffectedBy if a patient was named, those of which the log cannot tell that
    * @param closed the holds and bars on this page that have been closed since, if there are any
+   * @param acceptedBy if a patient was named, the receipts whose times a clock has put ahead
    */
   public record Page(
       List<Receipt> receipts,
@@ -47,7 +49,27 @@ public record Search(
       @Nullable List<ListedGrant> grants,
       @Nullable List<Long> unaffectedBy,
       @Nullable List<Long> perhapsUnaffectedBy,
-      @Nullable List<Hold.Closed> closed) {
+      @Nullable List<Hold.Closed> closed,
+      @Nullable List<AcceptedBy> acceptedBy) {
+    public Page(
+        List<Receipt> receipts,
+        @Nullable Long next,
+        @Nullable List<ListedGrant> grants,
+        @Nullable List<Long> unaffectedBy,
+        @Nullable List<Long> perhapsUnaffectedBy,
+        @Nullable List<Hold.Closed> closed) {
+      this(receipts, next, grants, unaffectedBy, perhapsUnaffectedBy, closed, null);
+    }
+
+    /** The latest time at which one of its receipts can have been accepted. */
+    public Instant latestOf(Receipt receipt) {
+      return Objects.requireNonNullElse(acceptedBy, List.<AcceptedBy>of()).stream()
+          .filter(each -> each.receipt() == receipt.id())
+          .map(AcceptedBy::time)
+          .findAny()
+          .orElse(receipt.accepted().latest());
+    }
+
     public Page(
         List<Receipt> receipts,
         @Nullable Long next,

@@ -10,7 +10,7 @@ import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the receipts whether a grant has been revoked since some time, and by whose decision. */
@@ -33,7 +33,7 @@ record RevokeHistory(FencelineClient client) {
     return any(
         grant,
         from,
-        receipt ->
+        (receipt, latest) ->
             receipt.accepted().earliest().isAfter(from.minusSeconds(1))
                 || receipt.accepted().latest().minusSeconds(1).isBefore(granted));
   }
@@ -43,7 +43,10 @@ record RevokeHistory(FencelineClient client) {
    * that a restore dropped does count, since the record of what led to it is gone.
    */
   boolean wasRevokedByOthersSince(Claim claim, Instant from) {
-    return any(claim.target(), from, receipt -> isOfOthers(claim, receipt));
+    return any(
+        claim.target(),
+        from,
+        (receipt, latest) -> !latest.isBefore(from) && isOfOthers(claim, receipt));
   }
 
   /** Leaves out the Consents' revokes and the ends that were sent again after a restore, too. */
@@ -51,7 +54,7 @@ record RevokeHistory(FencelineClient client) {
     return any(
         claim.target(),
         Instant.EPOCH,
-        receipt -> isOfOthers(claim, receipt) && Replayed.of(receipt).isEmpty());
+        (receipt, latest) -> isOfOthers(claim, receipt) && Replayed.of(receipt).isEmpty());
   }
 
   private static boolean isOfOthers(Claim claim, Receipt receipt) {
@@ -78,13 +81,14 @@ record RevokeHistory(FencelineClient client) {
     return Replayed.of(receipt).filter(one -> one.requested().latest().isBefore(time)).isPresent();
   }
 
-  private boolean any(Target grant, Instant from, Predicate<Receipt> counts) {
+  /** The test gets each receipt with the latest time at which it can have been accepted. */
+  private boolean any(Target grant, Instant from, BiPredicate<Receipt, Instant> counts) {
     Instant since = from.isAfter(Instant.EPOCH) ? from : null;
     for (Long after = 0L; after != null; ) {
       Search.Page page = await(client.search(new Search(grant, since, null, after, 100)));
       if (page.receipts().stream()
           .filter(one -> covers(one.target(), grant) && !cameFirstBefore(one, from))
-          .anyMatch(counts)) {
+          .anyMatch(one -> counts.test(one, page.latestOf(one)))) {
         return true;
       }
       after = page.next();

@@ -1,6 +1,7 @@
 package io.fenceline.fhir;
 
 import static io.fenceline.client.FencelineClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Clock;
@@ -16,6 +17,8 @@ import java.time.Instant;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One host of two has a wrong wall clock, which widens every receipt's times by its error. */
 class WrongHostClockIT {
@@ -83,6 +86,42 @@ class WrongHostClockIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void onlyAPermitThatIsNewerThanARevokeGivesItsGrantAgain(long hours) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      FencelineClient client = withAHostOffBy(Duration.ofHours(hours), cluster);
+      await(client.grant(new Grant(DIARY, 0)));
+      Instant before = Instant.now().minusSeconds(1);
+      client.revoke(DIARY).await();
+
+      decide(client, "permit", before);
+      assertThat(await(client.lookUp(DIARY)).ticket()).isNull();
+      Thread.sleep(2_500);
+      decide(client, "permit", Instant.now());
+      assertThat(await(client.lookUp(DIARY)).ticket()).isNotNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void aStoreIsOverdueOnTime(long hours) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      FencelineClient client = withAHostOffBy(Duration.ofHours(hours), cluster);
+      await(client.stores().declare("lake", "team", Duration.ofSeconds(1)));
+      Instant before = Instant.now();
+      client.revoke(DIARY, "key", "B-1").await();
+
+      assertThat(await(client.stores().report("B-1")).stores().get(0).due())
+          .isBetween(before.plusSeconds(1), Instant.now().plusSeconds(3));
+      Awaitility.await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() ->
+              new String(await(client.stores().reportFile("B-1", null, true)), UTF_8)
+                  .contains("\"overdue\""));
+    }
+  }
+
   private static FencelineClient withAHostOffBy(Duration error, TestCluster cluster)
       throws Exception {
     cluster.addHost("right");
@@ -98,12 +137,16 @@ class WrongHostClockIT {
   }
 
   private static void deny(FencelineClient client, Instant at) {
-    var denial =
+    decide(client, "deny", at);
+  }
+
+  private static void decide(FencelineClient client, String type, Instant at) {
+    var consent =
         Samples.consent(
-            "/provision={'type':'deny'}",
+            type.equals("deny") ? "/provision={'type':'deny'}" : "/provision/type='permit'",
             "/patient={'reference':'Patient/ann'}",
             "/dateTime='" + at + "'",
-            "/meta={'versionId':'1','lastUpdated':'" + at + "'}");
-    Load.of(client, false, denial);
+            "/meta={'versionId':'" + at.getEpochSecond() + "','lastUpdated':'" + at + "'}");
+    Load.of(client, false, consent);
   }
 }

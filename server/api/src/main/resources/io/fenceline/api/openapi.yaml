@@ -704,6 +704,17 @@ paths:
                         hold: { $ref: "#/components/schemas/Id" }
                         by: { $ref: "#/components/schemas/Id" }
                         revoked: { type: boolean, description: False for a lift. }
+                  accepted_by:
+                    description: |
+                      If a patient was named, the receipts on this page whose `accepted.latest` a wrong clock
+                      has put ahead. Each had been accepted by this time, which is not signed.
+                    type: array
+                    items:
+                      type: object
+                      required: [receipt, time]
+                      properties:
+                        receipt: { $ref: "#/components/schemas/Id" }
+                        time: { type: string, format: date-time }
         default: { $ref: "#/components/responses/Problem" }
   /v1/watch:
     post:
@@ -1920,7 +1931,9 @@ components:
           granted_before:
             type: string
             format: date-time
-            description: In place of `granted`, if a release before 0.3.0 made the grant.
+            description: |
+              The grant was made before this. It stands in place of `granted` if a release before 0.3.0 made
+              the grant, is later than that if a release up to 0.6.0 did, and is equal if the time was in doubt.
     GrantHistory:
       type: object
       required: [never_granted, grants, receipts]

@@ -15,6 +15,8 @@ import io.fenceline.client.Stores;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.history.History;
+import io.fenceline.log.LogNode;
 import io.fenceline.receipt.ErasureReport;
 import io.fenceline.receipt.ErasureReport.State;
 import io.fenceline.receipt.ErasureReport.Store;
@@ -30,9 +32,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 /** Records of erasure, from a store's declaration to a proof. The token "team" owns "lake". */
 class ErasureIT extends OnOwnNodes {
@@ -108,6 +115,68 @@ class ErasureIT extends OnOwnNodes {
 
     assertThat(lake("B-1").due()).isNull();
     assertThat(lake(null).state()).isEqualTo(State.ERASED);
+  }
+
+  /** Each restore begins an era, and the newest two stay on the nodes. */
+  @Test
+  void aReportNeedsALostEraOnlyIfItsAnswerRestsOnThat(@TempDir(factory = InMemory.class) Path away)
+      throws Exception {
+    await(client.stores().declare("old", "team", DAY));
+    for (int era = 1; era <= 2; era++) {
+      revoke("era" + era, "B-1");
+      restore(backUp(leader()));
+      startAll();
+    }
+    signIn();
+    Receipt last = revoke("ann", "B-1");
+    await(client.takeBackupTo(leader(), away.toString()));
+    List<History> histories =
+        cluster.servers.values().stream()
+            .map(node -> ((LogNode) node.service()).history())
+            .toList();
+    Awaitility.await()
+        .atMost(Cluster.START)
+        .until(() -> {
+          histories.forEach(History::archiveSoon);
+          return histories.stream().noneMatch(each -> each.archivedFiles().isEmpty());
+        });
+    String lost = histories.getFirst().archivedFiles().getFirst().name();
+    // Only a snapshot from after the drop lacks the era, and a snapshot needs a new entry.
+    await(client.stores().declare("lake", "team", DAY));
+    compactAll();
+    cluster.log.stopAll();
+    for (Path place : List.of(away, directory)) {
+      try (Stream<Path> files = Files.walk(place)) {
+        for (Path copy : files.filter(file -> file.endsWith(lost)).toList()) {
+          Files.delete(copy);
+        }
+      }
+    }
+    startAll();
+
+    int generation = await(owner.beginSweep("lake")).generation();
+    await(owner.state("lake", generation, last.id(), Leftovers.NONE));
+    assertThatThrownBy(() -> report(null))
+        .as("old's time runs from there")
+        .hasMessageContaining(lost);
+    await(owner.state("old", generation, last.id(), Leftovers.NONE));
+    await(client.stores().retire("old"));
+    await(client.stores().declare("new", "team", DAY));
+    for (ErasureReport report : List.of(report(null), report("B-1"))) {
+      assertThat(report.stores())
+          .extracting(Store::name, Store::state)
+          .containsExactly(
+              tuple("lake", State.ERASED), tuple("new", State.PENDING), tuple("old", State.ERASED));
+    }
+  }
+
+  /** Backups must be on another file system than the nodes' data. */
+  static final class InMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "backups");
+    }
   }
 
   @Test

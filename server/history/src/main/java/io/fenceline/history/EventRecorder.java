@@ -227,6 +227,7 @@ final class EventRecorder {
       }
     }
     long last = revokes.getLast().id();
+    DecidedTimes.pack(request).ifPresent(record -> sink.put(key(Key.Kind.DECIDED, last), record));
     open.add(Range.closedOpen(request.getFirst(), last + 1));
     replace(era().with(era().revokes().through(last, request.getAccepted().getLatestMicros())));
     zone = zone.through(last, request.getAccepted().getLatestMicros());

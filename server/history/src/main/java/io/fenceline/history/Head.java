@@ -76,6 +76,8 @@ record Head(
     Map.of(
             Key.Kind.REVOKES,
             position,
+            Key.Kind.DECIDED,
+            position,
             Key.Kind.ROLL_CALL,
             calledThrough,
             Key.Kind.MANIFEST,

@@ -334,6 +334,16 @@ public final class History implements AutoCloseable {
     return read(view -> Changes.read(view, after, through));
   }
 
+  /** A revoke of this history had been accepted by then, whatever a minority of clocks said. */
+  public Instant acceptedBy(Revoke revoke) {
+    return read(view -> DecidedTimes.of(view, revoke));
+  }
+
+  /** The last position of each era, oldest first. The archive can lose an era only whole. */
+  public List<Long> eraEnds() {
+    return writer.head().eras().stream().map(era -> era.revokes().last()).toList();
+  }
+
   public Page search(Query query) {
     return search(query, Long.MAX_VALUE);
   }

@@ -22,6 +22,8 @@ record Key(int era, Kind kind, int group, long number) {
     HEADER('H'),
     /** A {@link Chunk}, under its last position. */
     REVOKES('R'),
+    /** Of a request whose late edge is ahead: see {@link DecidedTimes}. Under its last position. */
+    DECIDED('D'),
     /** A {@link StoredSeal}, under its last position. */
     SEAL('S'),
     /** A {@link StoredRollCall}, under its last position. */

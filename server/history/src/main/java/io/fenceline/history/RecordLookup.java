@@ -98,6 +98,7 @@ final class RecordLookup implements AutoCloseable {
       case REVOKES ->
           Chunk.unpack(entry.number, entry.unpacker(), store.head().era(key.era()).founding())
               .first();
+      case DECIDED -> entry.unpacker().number();
       case SEAL -> StoredSeal.firstOf(entry.number, entry.value);
       case ROLL_CALL -> StoredRollCall.unpack(entry.number, entry.unpacker()).statement().first();
       case ZONE -> PositionSpan.unpack(entry.unpacker()).first();

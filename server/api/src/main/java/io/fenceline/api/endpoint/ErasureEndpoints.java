@@ -6,6 +6,7 @@ import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.api.Role;
+import io.fenceline.api.endpoint.RevokeFinder.First;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
@@ -13,6 +14,7 @@ import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.SweepStart;
 import io.fenceline.history.ErasureReports;
+import io.fenceline.history.HistoryException;
 import io.fenceline.log.ledger.Stores;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.DatedRevoke;
@@ -29,6 +31,7 @@ import io.vertx.core.Future;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -163,10 +166,40 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
           }
           return last.isEmpty()
               ? Future.succeededFuture(query)
-              : ask(call, query.clone().addRevokes(last.get()))
-                  .compose(now ->
-                      call.offload(workers, () -> withFirsts(query, revokes, last.get(), now)));
+              : ask(call, with(query, last.get(), Stream.of(RevokeFinder.earliestAfter(0))))
+                  .compose(now -> call.offload(workers, () -> firsts(revokes, last.get(), now)))
+                  .compose(firsts -> unlessAnUnreadEraCounts(call, query, last.get(), firsts));
         });
+  }
+
+  /** The report needs no era that cannot be read, if it is the same whatever that era held. */
+  private Future<ErasureQuery.Builder> unlessAnUnreadEraCounts(
+      ApiCall call, ErasureQuery.Builder query, DatedRevoke last, List<First> firsts) {
+    ErasureQuery.Builder read = with(query, last, firsts.stream().map(First::latest));
+    HistoryException unread =
+        firsts.stream().map(First::unread).filter(Objects::nonNull).findFirst().orElse(null);
+    if (unread == null) {
+      return Future.succeededFuture(read);
+    }
+    return ask(call, with(query, last, firsts.stream().map(First::earliest)))
+        .compose(early ->
+            ask(call, read.clone())
+                .map(late -> {
+                  if (!early
+                      .getErasures()
+                      .getStoresList()
+                      .equals(late.getErasures().getStoresList())) {
+                    throw unread;
+                  }
+                  return read;
+                }));
+  }
+
+  private static ErasureQuery.Builder with(
+      ErasureQuery.Builder query, DatedRevoke last, Stream<DatedRevoke> others) {
+    SortedMap<Long, DatedRevoke> all = new TreeMap<>(Map.of(last.getId(), last));
+    others.forEach(one -> all.putIfAbsent(one.getId(), one));
+    return query.clone().addAllRevokes(all.values());
   }
 
   private static Receipt requireRevoke(Receipt receipt) {
@@ -179,19 +212,17 @@ public record ErasureEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
 
   /**
    * A store's time runs from the oldest revoke that it has not stated, however long a case lasts.
+   * The first of all also shows which stores were retired before any of them.
    */
-  private static ErasureQuery.Builder withFirsts(
-      ErasureQuery.Builder query, RevokeFinder revokes, DatedRevoke last, Answer now) {
-    SortedMap<Long, DatedRevoke> found = new TreeMap<>(Map.of(last.getId(), last));
-    now.getErasures().getStoresList().stream()
-        .flatMap(store -> Stream.of(store.getStatement().getThrough(), store.getOwedAfter()))
+  private static List<First> firsts(RevokeFinder revokes, DatedRevoke last, Answer now) {
+    Stream<Long> stated =
+        now.getErasures().getStoresList().stream()
+            .flatMap(store -> Stream.of(store.getStatement().getThrough(), store.getOwedAfter()));
+    return Stream.concat(Stream.of(0L), stated)
         .filter(through -> through < last.getId())
         .distinct()
-        .forEach(through ->
-            revokes.firstAfter(through).ifPresent(first -> found.put(first.getId(), first)));
-    // The first also shows which stores were retired before any of them.
-    revokes.firstAfter(0).ifPresent(first -> found.put(first.getId(), first));
-    return query.addAllRevokes(found.values());
+        .map(revokes::firstAfter)
+        .toList();
   }
 
   private Future<Reply> proven(ApiCall call, long event) {

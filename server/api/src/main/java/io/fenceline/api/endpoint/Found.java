@@ -1,6 +1,7 @@
 package io.fenceline.api.endpoint;
 
 import io.fenceline.api.Token;
+import io.fenceline.client.AcceptedBy;
 import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.history.Page;
@@ -15,18 +16,25 @@ record Found(
     @Nullable List<ListedGrant> grants,
     @Nullable List<Long> unaffectedBy,
     @Nullable List<Long> perhapsUnaffectedBy,
-    @Nullable List<Hold.Closed> closed) {
+    @Nullable List<Hold.Closed> closed,
+    @Nullable List<AcceptedBy> acceptedBy) {
   Found(Page page) {
-    this(page.receipts(), page.next(), null, null, null, null);
+    this(page.receipts(), page.next(), null, null, null, null, null);
   }
 
   Found with(List<Hold.Closed> since) {
     return new Found(
-        receipts, next, grants, unaffectedBy, perhapsUnaffectedBy, since.isEmpty() ? null : since);
+        receipts,
+        next,
+        grants,
+        unaffectedBy,
+        perhapsUnaffectedBy,
+        since.isEmpty() ? null : since,
+        acceptedBy);
   }
 
   Found shownTo(Token token) {
     List<Receipt> shown = receipts.stream().map(one -> Confinement.shown(token, one)).toList();
-    return new Found(shown, next, grants, unaffectedBy, perhapsUnaffectedBy, closed);
+    return new Found(shown, next, grants, unaffectedBy, perhapsUnaffectedBy, closed, acceptedBy);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.api.endpoint.GrantPast.Known;
 import io.fenceline.base.Texts;
+import io.fenceline.client.AcceptedBy;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.ListedGrant;
@@ -100,13 +101,27 @@ final class PatientGrants {
         page.receipts().stream().filter(each -> each.target().patient().isEmpty()).toList();
     Map<Long, Known> affected = wide.isEmpty() ? Map.of() : affected(wide, placesOf(asked));
     List<Long> perhaps = ids(wide, affected, Known.PERHAPS);
+    List<Receipt> shown =
+        page.receipts().stream().filter(r -> !anyApp || affected.get(r.id()) != Known.NO).toList();
     return new Found(
-        page.receipts().stream().filter(r -> !anyApp || affected.get(r.id()) != Known.NO).toList(),
+        shown,
         page.next(),
         placesOf(new Target(patient, asked.app(), "")).stream().map(listed::get).toList(),
         anyApp ? null : ids(wide, affected, Known.NO),
         perhaps.isEmpty() ? null : perhaps,
-        null);
+        null,
+        datedAhead(shown));
+  }
+
+  private @Nullable List<AcceptedBy> datedAhead(List<Receipt> receipts) {
+    List<AcceptedBy> times = new ArrayList<>();
+    for (Receipt receipt : receipts) {
+      Instant time = history.acceptedBy(receipt.revoke());
+      if (time.isBefore(receipt.accepted().latest())) {
+        times.add(new AcceptedBy(receipt.id(), time));
+      }
+    }
+    return times.isEmpty() ? null : times;
   }
 
   private static List<Long> ids(List<Receipt> wide, Map<Long, Known> affected, Known known) {

@@ -1,12 +1,16 @@
 package io.fenceline.api.endpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.history.History;
-import io.fenceline.history.Page;
+import io.fenceline.history.HistoryException;
 import io.fenceline.history.Query;
 import io.fenceline.protocol.pb.DatedRevoke;
 import io.fenceline.receipt.Moment;
-import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,33 +20,63 @@ import org.jspecify.annotations.Nullable;
  * @param end the last position that counts
  */
 record RevokeFinder(History history, @Nullable String caseReference, long end) {
-  /** Holds and lifts leave nothing to erase, and are passed over. */
-  Optional<DatedRevoke> firstAfter(long position) {
-    Query query = new Query(new Target("", "", ""), caseReference, null, null, position, 1);
-    for (Long after = position; after != null; ) {
-      Page page = history.search(query.page(after, 1), end);
-      if (!page.receipts().isEmpty()) {
-        return Optional.of(page.receipts().getFirst())
-            .filter(one -> one.id() <= end)
-            .map(RevokeFinder::dated);
+  /**
+   * The first revoke after some position, as far as the history can still be read.
+   *
+   * @param earliest none can have come before this
+   * @param latest the first that can be read
+   * @param unread why the two differ, if they do
+   */
+  record First(DatedRevoke earliest, DatedRevoke latest, @Nullable HistoryException unread) {}
+
+  /** Before every revoke that follows a position, both in the log and in time. */
+  static DatedRevoke earliestAfter(long position) {
+    return DatedRevoke.newBuilder().setId(position + 1).build();
+  }
+
+  /** Takes a position before the {@link #last}. */
+  First firstAfter(long position) {
+    HistoryException unread = null;
+    long after = position;
+    for (long eraEnd : history.eraEnds()) {
+      try {
+        Optional<DatedRevoke> found = between(after, Math.min(eraEnd, end)).map(this::dated);
+        if (found.isPresent()) {
+          return new First(
+              unread == null ? found.get() : earliestAfter(position), found.get(), unread);
+        }
+      } catch (HistoryException e) {
+        unread = unread == null ? e : unread;
       }
-      after = page.next();
+      after = Math.max(after, eraEnd);
+    }
+    throw requireNonNull(unread, "no revoke follows that position");
+  }
+
+  /** It reads no era before the one that has it. */
+  Optional<DatedRevoke> last() {
+    List<Long> ends = history.eraEnds();
+    for (int era = ends.size() - 1; era >= 0; era--) {
+      Optional<Revoke> found =
+          lastBetween(era == 0 ? 0 : ends.get(era - 1), Math.min(ends.get(era), end));
+      if (found.isPresent()) {
+        return found.map(this::dated);
+      }
     }
     return Optional.empty();
   }
 
-  /** It halves the range that is left, so a case of any size takes under 50 searches. */
-  Optional<DatedRevoke> last() {
-    Optional<DatedRevoke> best = Optional.empty();
-    long low = 0;
-    long high = end;
+  /** It halves the range that is left, so an era of any size takes under 50 searches. */
+  private Optional<Revoke> lastBetween(long after, long through) {
+    Optional<Revoke> best = between(after, through);
+    long low = best.map(Revoke::id).orElse(through);
+    long high = through;
     while (low < high) {
       long middle = low + (high - low) / 2;
-      Optional<DatedRevoke> next =
-          new RevokeFinder(history, caseReference, high).firstAfter(middle);
+      Optional<Revoke> next = between(middle, high);
       if (next.isPresent()) {
         best = next;
-        low = next.get().getId();
+        low = next.get().id();
       } else {
         high = middle;
       }
@@ -50,10 +84,20 @@ record RevokeFinder(History history, @Nullable String caseReference, long end) {
     return best;
   }
 
-  static DatedRevoke dated(Receipt revoke) {
+  /** The first. Holds and lifts leave nothing to erase, and are passed over. */
+  private Optional<Revoke> between(long position, long through) {
+    Query query = new Query(new Target("", "", ""), caseReference, null, null, position, 1);
+    List<Revoke> found = new ArrayList<>();
+    for (Long after = position; after != null && after < through && found.isEmpty(); ) {
+      after = history.revokes(query.page(after, 1), through, found::add);
+    }
+    return found.stream().filter(one -> one.id() <= through).findFirst();
+  }
+
+  private DatedRevoke dated(Revoke revoke) {
     return DatedRevoke.newBuilder()
         .setId(revoke.id())
-        .setAcceptedMicros(Moment.micros(revoke.accepted().latest()))
+        .setAcceptedMicros(Moment.micros(history.acceptedBy(revoke)))
         .build();
   }
 }

@@ -641,7 +641,9 @@ public final class Ledger {
             emit(
                 Event.newBuilder()
                     .setErasures(
-                        erasures(request.getErasures(), ordered.getOrdered().getEarliestMicros())));
+                        erasures(
+                            request.getErasures(),
+                            RequestTime.passedMicros(ordered.getOrdered()))));
         case DECLARE -> registry.declare(request.getDeclare());
         case MANIFEST -> {
           // No node of an earlier release outlives an entry of version 4, and no leader can go

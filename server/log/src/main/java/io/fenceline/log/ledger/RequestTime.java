@@ -20,6 +20,11 @@ final class RequestTime {
     return ordered.hasDecided() ? ordered.getDecided().getSurelyMicros() : inOlderEntries;
   }
 
+  /** The latest time that is known to have passed, by the receipt's interval or by the leader. */
+  static long passedMicros(Moment ordered) {
+    return Math.max(ordered.getEarliestMicros(), surelyMicros(ordered, 0));
+  }
+
   /** Nothing later has passed, so a span of waiting may be counted from it. */
   static long possiblyMicros(Moment ordered, long inOlderEntries) {
     return ordered.hasDecided() ? ordered.getDecided().getPossiblyMicros() : inOlderEntries;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fenceline.base.Texts;
+import io.fenceline.protocol.DecidedTime;
 import io.fenceline.protocol.pb.DatedRevoke;
 import io.fenceline.protocol.pb.ErasureQuery;
 import io.fenceline.protocol.pb.ErasureStatement;
@@ -70,13 +71,14 @@ public final class Stores {
   }
 
   void apply(StoreRequest request, Moment ordered, long completeThrough) throws Rejected {
-    long nowMicros = ordered.getLatestMicros();
+    long nowMicros = DecidedTime.latestMicros(ordered);
     put(
         switch (request.getAction()) {
           case ACTION_DECLARE -> declared(request, nowMicros);
           case ACTION_RETIRE -> retired(owned(request), nowMicros);
           case ACTION_RESET -> voided(owned(request), 1);
-          case ACTION_STATE -> stated(owned(request), request, nowMicros, completeThrough);
+          case ACTION_STATE ->
+              stated(owned(request), request, ordered.getLatestMicros(), completeThrough);
           case UNRECOGNIZED -> throw new IllegalStateException("a store's action is unknown");
         });
   }

@@ -1,4 +1,4 @@
-# A recovery lost the extensions of its gap
+# Narrowed: a recovery lost the extensions of its gap
 
 ## Who found it
 
@@ -31,6 +31,7 @@ confirmed, the command holds it and then extends it. It neither works nor is rev
 ## Test
 
 `RestoreStepsIT.aGrantThatTheGapMayHaveExtendedIsHeldAndNotRevokedAtItsOldEnd`.
+`RecoveryTest.aGrantThatTheGapExtendedToNoEndIsNotRevoked` is the expected failure for what is left.
 
 ## Cost, and what is left
 

@@ -316,6 +316,22 @@ class RecoveryTest {
     assertThat(node.doubtsTheTime()).isFalse();
   }
 
+  /** An export's empty end may also be that of a consent system which keeps none. */
+  @Test
+  @KnownBug(
+      name = "recovery-loses-extensions",
+      failsWith = "revokes of a grant that has no end now")
+  void aGrantThatTheGapExtendedToNoEndIsNotRevoked() throws IOException {
+    recoverPastTheEnd();
+    node.ask(OPEN);
+    node.skip(Duration.ofHours(1));
+    assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
+    assertThat(node.confirmTime(node.wallMicros()).getDone()).isTrue();
+    node.pass(1_000);
+
+    assertThat(node.ledger.revokeCount()).as("revokes of a grant that has no end now").isZero();
+  }
+
   @Test
   void noConfirmationGetsAheadOfAnEndThatWaitedForTheOpening() throws IOException {
     recoverPastTheEnd();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,30 @@ class CallersSharesTest extends OnOneNode {
     assertThat(ask("other", newApps(200_000, 1)).hasAnswer()).isTrue();
 
     node.skip(Duration.ofDays(1));
+    assertThat(ask("careless", newApps(100_000, 1)).hasAnswer()).isTrue();
+  }
+
+  @Test
+  void aNewLeaderGoesOnWithEachTokensDay() throws IOException {
+    node.skip(Duration.ofMinutes(1));
+    for (int first = 0; first < 90_000; first += 10_000) {
+      assertThat(ask("careless", newApps(first, 10_000)).hasAnswer()).isTrue();
+    }
+    assertThat(ask("other", newApps(200_000, 10_000)).hasAnswer()).isTrue();
+    node.skip(Duration.ofHours(12));
+    node.checkpoint(directory.resolve("copy"));
+    OneNode earlier = node;
+    node = new OneNode(directory.resolve("copy"));
+    node.continueAfter(earlier);
+    node.standStill(Duration.ofNanos(earlier.bootNanos()));
+    earlier.close();
+    node.elect();
+
+    assertThat(ask("careless", newApps(90_000, 10_000)).hasAnswer()).isTrue();
+    assertThat(ask("careless", newApps(100_000, 1)).getRejection().getReason())
+        .contains("100000 new apps a day");
+    assertThat(ask("other", newApps(210_000, 10_000)).hasAnswer()).isTrue();
+    node.skip(Duration.ofHours(12));
     assertThat(ask("careless", newApps(100_000, 1)).hasAnswer()).isTrue();
   }
 

@@ -127,7 +127,7 @@ final class Leader implements Intake.Log {
     this.reads = reads;
     this.beat = new Beat(nowNanos);
     this.intake = new Intake(this, nowNanos);
-    this.weigher = new RequestWeigher(ledger, intake);
+    this.weigher = new RequestWeigher(ledger, intake, () -> endTime.get().likelyMicros());
     this.lastEvictionNanos = nowNanos;
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.log.intake;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import io.fenceline.log.ledger.Apps;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -11,10 +12,13 @@ import io.fenceline.protocol.pb.Reply;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one token from using up the apps, whose numbers never come back. In a day it may name a
- * tenth of those that were left when it named its first. A new leader begins a new day, but from
- * what is left then, so the alert at one half comes long before the end however often that happens.
+ * tenth of those that were left when it named its first. The ledger keeps who named each app and
+ * when, so that a new leader goes on counting.
  */
 final class NewApps {
   private static final Logger LOG = LoggerFactory.getLogger(NewApps.class);
@@ -43,19 +47,33 @@ final class NewApps {
 
     boolean reported;
 
-    Day(long beganNanos, int allowed) {
+    Day(long beganNanos, int room) {
       this.beganNanos = beganNanos;
-      this.allowed = allowed;
+      this.allowed = Math.ceilDiv(room, PARTS);
     }
   }
 
   private final Predicate<String> isNumbered;
   private final IntSupplier room;
+  private final BiFunction<String, Long, Optional<Apps.Named>> namedBy;
+  private final LongSupplier micros;
   private final Map<String, Day> days = new HashMap<>();
 
-  NewApps(Predicate<String> isNumbered, IntSupplier room) {
+  /** Takes what {@link Apps} knows, and the time that stamps a grant. */
+  NewApps(
+      Predicate<String> isNumbered,
+      IntSupplier room,
+      BiFunction<String, Long, Optional<Apps.Named>> namedBy,
+      LongSupplier micros) {
+    this.namedBy = namedBy;
+    this.micros = micros;
     this.isNumbered = isNumbered;
     this.room = room;
+  }
+
+  boolean namesAny(GrantRequest request) {
+    return request.getItemsList().stream()
+        .anyMatch(item -> !isNumbered.test(item.getTarget().getApp()));
   }
 
   /** Returns where the request's reply must go, or null if it has refused the request. */
@@ -74,9 +92,9 @@ final class NewApps {
     if (fresh.isEmpty() || fresh.size() > room.getAsInt()) {
       return reply;
     }
-    Day day = days.get(token);
-    if (day == null || nowNanos - day.beganNanos >= DAY_NANOS) {
-      day = new Day(nowNanos, Math.ceilDiv(room.getAsInt(), PARTS));
+    Day day = days.computeIfAbsent(token, _ -> dayInLedger(token, nowNanos));
+    if (nowNanos - day.beganNanos >= DAY_NANOS) {
+      day = new Day(nowNanos, room.getAsInt());
       days.put(token, day);
     }
     int more = Sets.difference(fresh, day.unanswered.elementSet()).size();
@@ -94,6 +112,18 @@ final class NewApps {
       }
       reply.accept(answer);
     };
+  }
+
+  private Day dayInLedger(String token, long nowNanos) {
+    long nowMicros = micros.getAsLong();
+    Apps.Named named =
+        namedBy
+            .apply(token, nowMicros - DAY_NANOS / 1_000)
+            .orElseGet(() -> new Apps.Named(0, nowMicros, room.getAsInt()));
+    Day day =
+        new Day(nowNanos - 1_000 * Math.max(0, nowMicros - named.firstMicros()), named.room());
+    day.named = named.count();
+    return day;
   }
 
   private static Rejection refusal(String token, Day day, int more) {

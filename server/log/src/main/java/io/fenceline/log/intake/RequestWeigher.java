@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -40,11 +41,16 @@ public final class RequestWeigher {
   /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
   private final Map<String, Integer> growing = new HashMap<>();
 
-  public RequestWeigher(Ledger ledger, Intake intake) {
+  public RequestWeigher(Ledger ledger, Intake intake, LongSupplier micros) {
     this.isRepeat = ledger::isRepeat;
     this.costs = ledger.loads();
     this.footprints = new Footprints(ledger);
-    this.newApps = new NewApps(app -> ledger.apps().isNumbered(app), () -> ledger.apps().room());
+    this.newApps =
+        new NewApps(
+            app -> ledger.apps().isNumbered(app),
+            () -> ledger.apps().room(),
+            (token, since) -> ledger.apps().namedBy(token, since),
+            micros);
     this.intake = intake;
   }
 
@@ -73,7 +79,17 @@ public final class RequestWeigher {
         return;
       }
     }
-    intake.offer(new PendingRequest(call, weigh(request, footprint, effort), answer, nowNanos));
+    intake.offer(
+        new PendingRequest(withNamer(call), weigh(request, footprint, effort), answer, nowNanos));
+  }
+
+  private Call withNamer(Call call) {
+    if (!newApps.namesAny(call.getRequest().getGrant())) {
+      return call;
+    }
+    Call.Builder named = call.toBuilder();
+    named.getRequestBuilder().getGrantBuilder().setNamer(call.getToken());
+    return named.build();
   }
 
   private static int weigh(Request request, Footprint footprint, long effort) {

@@ -21,7 +21,14 @@ final class App {
   /** Its cell as the last recovery found it. Release 0.5.0 did not record that. */
   @Nullable Integer recoveredCell;
 
+  /** The token whose grant gave it its number, and when. They are empty and 0 if none is known. */
+  String namer;
+
+  long namedMicros;
+
   App(AppRow row) {
+    namer = row.getNamer().intern();
+    namedMicros = row.getNamedMicros();
     name = row.getName();
     number = row.getNumber();
     base = row.getBase();
@@ -44,6 +51,8 @@ final class App {
         .setGranted(granted)
         .setLiveGrants(liveGrants)
         .setUncounted(uncounted)
+        .setNamer(namer)
+        .setNamedMicros(namedMicros)
         .build();
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -48,6 +49,39 @@ public final class Apps {
 
   public boolean isNumbered(String canonicalName) {
     return byCanonicalName.containsKey(canonicalName);
+  }
+
+  /**
+   * The apps that one token has named since some time.
+   *
+   * @param room what was left before the first of them
+   */
+  public record Named(int count, long firstMicros, int room) {}
+
+  public Optional<Named> namedBy(String token, long sinceMicros) {
+    int count = 0;
+    App first = null;
+    for (App app : byNumber.reversed()) {
+      if (app.namedMicros != 0 && app.namedMicros <= sinceMicros) {
+        break;
+      }
+      if (app.namedMicros != 0 && app.namer.equals(token)) {
+        count++;
+        first = app;
+      }
+    }
+    return first == null
+        ? Optional.empty()
+        : Optional.of(new Named(count, first.namedMicros, room() + count() - first.number));
+  }
+
+  /** Notes who has named the apps from this number on, which the present entry has added. */
+  void noteNamer(int firstNumber, String token, long micros) {
+    for (App app : byNumber.subList(token.isEmpty() ? count() : firstNumber, count())) {
+      app.namer = token.intern();
+      app.namedMicros = micros;
+      changed.add(app);
+    }
   }
 
   /** How many have been granted anything. */

@@ -625,9 +625,12 @@ public final class Ledger {
     CallRow.Builder outcome = CallRow.newBuilder();
     try {
       switch (request.getKindCase()) {
-        case GRANT ->
-            answer.addAllGrants(
-                grants.grant(request, ahead, ordered.getOrdered(), outcome, answered));
+        case GRANT -> {
+          int known = apps.count();
+          Moment now = ordered.getOrdered();
+          answer.addAllGrants(grants.grant(request, ahead, now, outcome, answered));
+          apps.noteNamer(known, request.getGrant().getNamer(), RequestTime.stampMicros(now));
+        }
         case REVOKE ->
             revokeRequests.apply(
                 request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);

@@ -6,6 +6,7 @@ import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.Reply;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 /** The token may name ten new apps. */
 class NewAppsTest {
   private final Set<String> numbered = new HashSet<>();
-  private final NewApps apps = new NewApps(numbered::contains, () -> 100);
+  private final NewApps apps =
+      new NewApps(numbered::contains, () -> 100, (_, _) -> Optional.empty(), () -> 0);
 
   @Test
   void anAppCountsOnceHoweverManyOfItsGrantsAreOpen() {

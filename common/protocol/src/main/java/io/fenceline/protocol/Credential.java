@@ -22,6 +22,9 @@ public final class Credential {
   /** The latest renewal's key and certificates, in one file so that they change together. */
   public static final String RENEWED_FILE = "renewed.pem";
 
+  /** The same for the credential that the latest renewal replaced. */
+  public static final String FORMER_FILE = "former.pem";
+
   /** What a certificate's holder may be. Only a log node's certificate can serve as the log. */
   public enum Role {
     NODE,
@@ -61,14 +64,23 @@ public final class Credential {
    * renewal beside them takes their place, unless it is left from another credential.
    */
   public static Credential load(Path directory) throws IOException {
+    return load(directory, RENEWED_FILE);
+  }
+
+  /** The same as it was before the latest renewal. */
+  public static Credential loadFormer(Path directory) throws IOException {
+    return load(directory, FORMER_FILE);
+  }
+
+  private static Credential load(Path directory, String renewal) throws IOException {
     X509Certificate authority = Pem.ofCertificates(directory.resolve(AUTHORITY_FILE)).certificate();
     Pem certificates = Pem.ofCertificates(directory.resolve(CERTIFICATE_FILE));
     Credential first =
         read(authority, directory, certificates, Pem.ofKey(directory.resolve(KEY_FILE)));
-    if (!Files.exists(directory.resolve(RENEWED_FILE))) {
+    if (!Files.exists(directory.resolve(renewal))) {
       return first;
     }
-    Pem renewed = Pem.ofCertificates(directory.resolve(RENEWED_FILE));
+    Pem renewed = Pem.ofCertificates(directory.resolve(renewal));
     return Identity.of(renewed.certificate()).equals(first.identity())
         ? read(authority, directory, renewed, renewed)
         : first;
@@ -104,6 +116,11 @@ public final class Credential {
   /** Writes it beside the credential that it renews. */
   public void saveAsRenewal(Path directory) throws IOException {
     Pem.write(directory.resolve(RENEWED_FILE), chain, key);
+  }
+
+  /** Writes it beside the renewal that is about to replace it. */
+  public void saveAsFormer(Path directory) throws IOException {
+    Pem.write(directory.resolve(FORMER_FILE), chain, key);
   }
 
   /** The directory that it was loaded from. */

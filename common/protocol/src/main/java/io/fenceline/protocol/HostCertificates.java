@@ -22,6 +22,10 @@ import java.util.List;
  * and that only as a host's.
  */
 public final class HostCertificates {
+  /** A log node's refusal, on which an agent tries the credential that it had before. */
+  public static final String ISSUER_WITHDRAWN =
+      "this host's certificate is from a log node that has been withdrawn";
+
   private HostCertificates() {}
 
   public static KeyPair newKeys() {

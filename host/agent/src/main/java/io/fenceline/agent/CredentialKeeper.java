@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,21 @@ import org.jspecify.annotations.Nullable;
  * The host's credential as it stands, and the agent's half of a renewal. A new key is used only
  * once it is on disk, since its first use ends the old one. Where nothing can be written, the old
  * key gets a new certificate instead.
+ *
+ * <p>The former credential is kept too. If the node that signed a renewal is withdrawn before the
+ * log has recorded the new key, the former is the only one that the log still knows.
  */
 final class CredentialKeeper {
   /** Keeps the disk off the agents' threads. One serves a JVM, which holds a file's lock once. */
   private static final Executor THREAD =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("fenceline-renewal").daemon().factory());
+
+  /**
+   * A refused renewal is tried again after this, since the log may have recorded it late. That is
+   * before a node asks the former key a second time, and would then report it as a copy.
+   */
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** A credential, ready for connections. */
   record InUse(
@@ -53,6 +63,8 @@ final class CredentialKeeper {
   private @Nullable KeyPair offered;
 
   private boolean offeredIsNew;
+  private String refusedKey = "";
+  private long refusedNanos;
 
   CredentialKeeper(Credential credential) {
     home = credential.home().orElse(null);
@@ -100,11 +112,26 @@ final class CredentialKeeper {
     });
   }
 
+  /** Turns to the other saved credential, since {@code used} was refused for its signer. */
+  CompletableFuture<InUse> replaceRefused(InUse used) {
+    return inBackground(() -> {
+      if (home != null && used.equals(current)) {
+        refusedKey = used.credential().terms().key();
+        refusedNanos = System.nanoTime();
+        if (isLatest(used)) {
+          useIfAnother(Credential.loadFormer(home));
+        }
+      }
+      return current;
+    });
+  }
+
   /** A standby shares the directory, and may be renewing too. */
   private void save(Path directory, InUse used, Credential next) throws IOException {
     try (FileChannel file = FileChannel.open(directory.resolve("renewed.lock"), CREATE, WRITE);
         FileLock _ = file.lock()) {
       if (isLatest(used)) {
+        used.credential().saveAsFormer(directory);
         next.saveAsRenewal(directory);
         use(next);
       }
@@ -119,14 +146,18 @@ final class CredentialKeeper {
   /** Moves to a renewal that another process has saved, if there is one. */
   private boolean isLatest(InUse used) throws IOException {
     if (home != null && Files.exists(home.resolve(Credential.RENEWED_FILE))) {
-      Credential own = current.credential();
-      Credential saved = Credential.load(home);
-      if (saved.identity().equals(own.identity())
-          && !saved.terms().key().equals(own.terms().key())) {
-        use(saved);
-      }
+      useIfAnother(Credential.load(home));
     }
     return used.equals(current);
+  }
+
+  private void useIfAnother(Credential saved) {
+    Credential own = current.credential();
+    String key = saved.terms().key();
+    boolean refused = key.equals(refusedKey) && System.nanoTime() - refusedNanos < RETRY_NANOS;
+    if (saved.identity().equals(own.identity()) && !key.equals(own.terms().key()) && !refused) {
+      use(saved);
+    }
   }
 
   private void use(Credential credential) {

@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import io.fenceline.protocol.HostCertificates;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.Channel;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 record LinkRenewal(CredentialKeeper keeper, CredentialKeeper.InUse used, Runnable reconnect) {
   private static final Logger LOG = LoggerFactory.getLogger(LinkRenewal.class);
 
-  /** Returns false if the message is about something else. */
+  /** Returns false if the message concerns the rest of the agent. */
   boolean handle(Channel channel, ToAgent message) {
     if (message.hasRenewCredential()) {
       var _ =
@@ -32,6 +33,12 @@ record LinkRenewal(CredentialKeeper keeper, CredentialKeeper.InUse used, Runnabl
       var _ =
           keeper
               .accept(used, message.getCertificates())
+              .thenRunAsync(reconnect, channel.eventLoop())
+              .exceptionally(LinkRenewal::failed);
+    } else if (message.getRefusal().getReason().equals(HostCertificates.ISSUER_WITHDRAWN)) {
+      var _ =
+          keeper
+              .replaceRefused(used)
               .thenRunAsync(reconnect, channel.eventLoop())
               .exceptionally(LinkRenewal::failed);
     }

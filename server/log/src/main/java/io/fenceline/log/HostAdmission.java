@@ -25,7 +25,7 @@ final class HostAdmission {
     EXPIRED(""),
     FEEDER_EXPIRED("this feeder's credential has expired; issue it another"),
     WITHDRAWN("this host's credential has been withdrawn"),
-    ISSUER_WITHDRAWN("this host's certificate is from a log node that has been withdrawn"),
+    ISSUER_WITHDRAWN(HostCertificates.ISSUER_WITHDRAWN),
     FORGOTTEN("this host's credential expired too long ago to be renewed; enrol the host again"),
     REPLACED(
         "this copy of the host's credential has expired, and another copy has renewed it; withdraw it and enrol the host again");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
@@ -52,8 +51,7 @@ class HostAdmissionTest {
   }
 
   @Test
-  @KnownBug(name = "withdrawn-node-locks-hosts-out", failsWith = "why the host is turned away")
-  void aHostThatANodeHasRenewedJustBeforeItsWithdrawalGoesOn() throws IOException {
+  void aHostThatANodeHasRenewedJustBeforeItsWithdrawalRenewsItsFormerKey() throws IOException {
     Credential first = authority.issueNode("n1", List.of());
     Credential second = authority.issueNode("n2", List.of());
     CertificateTerms host = enrolledBy(first);
@@ -70,8 +68,9 @@ class HostAdmissionTest {
     var third = new HostAdmission(service, authority.issueNode("n3", List.of()));
 
     assertThat(third.judge(termsOf(second, chain, keys)).refusal)
-        .as("why the host is turned away")
-        .isEmpty();
+        .isEqualTo(HostCertificates.ISSUER_WITHDRAWN);
+    assertThat(third.renew(host, HostCertificates.newKeys().getPublic(), false).join().chain())
+        .isPresent();
   }
 
   private CompletableFuture<Answer> set(SettingRequest setting) {

@@ -2,13 +2,17 @@ package io.fenceline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.Wait;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.HostCertificates;
 import java.nio.file.Files;
+import java.security.KeyPair;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +74,37 @@ class CredentialsIT extends OnSite {
     Guard guard = site.guard("h1");
     Ticket ticket = grant("ada");
     Wait.until("a job", Site.PATIENCE, () -> job(guard, ticket).equals("RAN"));
+  }
+
+  /** The renewal is one that its signer made just before, and that the log has never seen. */
+  @Test
+  void aHostGoesBackToItsFormerKeyIfTheSignerOfItsRenewalIsWithdrawn() throws Exception {
+    String home = ".fenceline/hosts/h1";
+    site.ok("credential issue h1 --lifetime 10s --shared " + site.shared("h1"));
+    site.startAgent("h1");
+    Wait.until("two renewals", Site.PATIENCE, () -> terms(home).generation() >= 2);
+    site.process("h1").close();
+    Credential last = Credential.load(site.file(home));
+    assertThat(Credential.loadFormer(site.file(home)).terms().generation())
+        .isEqualTo(last.terms().generation() - 1);
+    Credential signer = Credential.load(site.file(".fenceline/nodes/n3/keys"));
+    KeyPair keys = HostCertificates.newKeys();
+    int unseen = last.terms().generation() + 1;
+    ByteString chain =
+        HostCertificates.issue(
+            signer, last.identity(), unseen, keys.getPublic(), Instant.now(), Duration.ofDays(1));
+    last.saveAsFormer(site.file(home));
+    Credential.of(last.authority(), HostCertificates.readChain(chain), keys.getPrivate())
+        .saveAsRenewal(site.file(home));
+    String refusedKey = terms(home).key();
+    site.ok("credential withdraw " + signer.id());
+
+    site.startAgent("h1");
+
+    Guard guard = site.guard("h1");
+    Ticket ticket = grant("ada");
+    Wait.until("a job", Site.PATIENCE, () -> job(guard, ticket).equals("RAN"));
+    Wait.until("another renewal", Site.PATIENCE, () -> !terms(home).key().equals(refusedKey));
   }
 
   @Test

@@ -23,13 +23,24 @@ public final class Admission {
   /** So is this, so that slow readers of the stream leave room for revokes. */
   final Shares readers;
 
+  /** And this, since callers with no token can have any number of addresses. */
+  private final Shares strangers;
+
   public Admission(ApiLimits limits) {
     calls = new Shares(limits.callBytes());
     batches = new Shares(limits.batchBytes());
     readers = new Shares(limits.callBytes() / 4);
+    strangers = new Shares(limits.callBytes() / 4);
     for (RequestKind kind : RequestKind.values()) {
       open.put(kind, Shares.givingOne(kind.maxOpen));
     }
+  }
+
+  Shares memoryFor(RequestKind kind, boolean hasToken) {
+    if (!hasToken) {
+      return strangers;
+    }
+    return kind == RequestKind.WATCH ? readers : calls;
   }
 
   /** The caller's open requests of that kind. */

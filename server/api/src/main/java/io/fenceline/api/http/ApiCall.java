@@ -60,9 +60,9 @@ public final class ApiCall {
     this.parameters = parameters;
     this.admission = admission;
     this.kind = kind;
-    caller = token == null ? "" : token.id();
+    caller = token == null ? transport.connection().stranger() : token.id();
     ownPermits = admission.of(caller, kind);
-    account = (kind == RequestKind.WATCH ? admission.readers : admission.calls).of(caller);
+    account = admission.memoryFor(kind, token != null).of(caller);
     bodyAccount = kind.isBatch() ? admission.batches.of(caller) : account;
     admission.enter(ownPermits, kind, permits);
     if (token != null && !tryToHold(transport.overheadBytes())) {

@@ -31,6 +31,7 @@ final class ApiConnection implements ConnectionPlaces.Connection {
   private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(200);
 
   private final HttpConnection connection;
+  private final String stranger;
   private final StampedTls tls;
   private final Context loop;
   private final UnsentReplies unsent;
@@ -56,6 +57,7 @@ final class ApiConnection implements ConnectionPlaces.Connection {
       ConnectionPlaces places,
       Duration idle) {
     this.connection = connection;
+    stranger = "from " + connection.remoteAddress().hostAddress();
     this.tls = tls;
     this.loop = loop;
     this.unsent = unsent;
@@ -73,6 +75,11 @@ final class ApiConnection implements ConnectionPlaces.Connection {
 
   Context loop() {
     return loop;
+  }
+
+  /** Who the caller counts as while it shows no token. */
+  String stranger() {
+    return stranger;
   }
 
   UnsentReplies unsent() {

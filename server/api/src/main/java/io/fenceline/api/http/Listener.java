@@ -67,7 +67,7 @@ public final class Listener extends VerticleBase {
 
   private void connected(HttpConnection connection) {
     var opened = new ApiConnection(connection, tls, context, unsent, places, limits.idle());
-    if (!places.take(opened, "from " + connection.remoteAddress().hostAddress())) {
+    if (!places.take(opened, opened.stranger())) {
       var _ = connection.close();
       return;
     }

@@ -32,7 +32,7 @@ public enum RequestKind {
   /** Status and metrics matter most when the node is busy. */
   MONITOR(64, 0, 200),
   ADMIN(8, RequestKind.SMALL, 500),
-  /** It comes with no token of the cluster's, so all its callers count as one. */
+  /** It comes with no token of the cluster's, so each address counts as a caller. */
   SIGN_IN(1_024, 32 << 10, 500),
   /** A person's sign-in waits for the issuer, and must leave room for hosts if that hangs. */
   APPROVAL(64, RequestKind.SMALL, 500),

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Consecutive revokes of one request, which have consecutive leaves.
@@ -64,20 +65,30 @@ record Chunk(long firstLeaf, List<Revoke> revokes, List<List<String>> apps) {
     return new Chunk(firstLeaf, revokes, List.of());
   }
 
-  /** A name that several revokes share is kept once. */
-  static Chunk unpackWithApps(long last, Unpacker in, ClusterIdentity founding) {
+  /** A name that several revokes share is kept once. Empty if the apps are stored apart. */
+  static Optional<Chunk> unpackWithApps(long last, Unpacker in, ClusterIdentity founding) {
     Chunk bare = unpack(last, in, founding);
     if (in.isAtEnd()) {
-      return bare;
+      return Optional.of(bare);
     }
     Map<String, String> names = new HashMap<>();
-    return new Chunk(
-        bare.firstLeaf,
-        bare.revokes,
-        in.list(() -> in.list(() -> names.computeIfAbsent(in.text(), name -> name))));
+    List<List<String>> apps =
+        in.list(() -> in.list(() -> names.computeIfAbsent(in.text(), name -> name)));
+    return apps.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Chunk(bare.firstLeaf, bare.revokes, apps));
   }
 
   byte[] pack() {
+    return pack(apps);
+  }
+
+  /** With an empty list in the place of the apps, which says that they are stored apart. */
+  byte[] packWithoutApps() {
+    return pack(List.of());
+  }
+
+  private byte[] pack(List<List<String>> listed) {
     Revoke shared = revokes.getFirst();
     Packer out = new Packer().number(firstLeaf - last()).text(shared.requester());
     out.moment(shared.requested(), 0)
@@ -106,7 +117,7 @@ record Chunk(long firstLeaf, List<Revoke> revokes, List<List<String>> apps) {
       }
     }
     if (!apps.isEmpty()) {
-      out.list(apps, own -> out.list(own, out::text));
+      out.list(listed, own -> out.list(own, out::text));
     }
     return out.finish();
   }

@@ -31,6 +31,11 @@ final class EventRecorder {
 
   private static final int ZONE_REVOKES = 1_024;
 
+  /** A chunk with apps that is longer than a block of the store has them in another record. */
+  private static final int WIDE_BYTES = 16 << 10;
+
+  private static final int FIRST_VERSION_WITH_WIDE = 9;
+
   /** A chain starts afresh once its steps outweigh a whole link and this much more. */
   private static final int CHAIN_ALLOWANCE = 256;
 
@@ -124,7 +129,7 @@ final class EventRecorder {
         calledThrough = zone.last();
         startEra(ClusterIdentity.of(next.getFounded()), next, sink);
       }
-      case REVOKED -> revoked(next.getRevoked(), sink);
+      case REVOKED -> revoked(next.getRevoked(), next.getEntryVersion(), sink);
       case SEALED -> next.getSealed().getSealsList().forEach(seal -> sealed(seal, next, sink));
       case REGISTRY_CHANGED -> registryChanged(next.getRegistryChanged(), sink);
       case ROLL_CALL -> called(StoredRollCall.of(tree.size(), next.getRollCall()), sink);
@@ -198,7 +203,7 @@ final class EventRecorder {
     putRegistry(registry.whole(), sink);
   }
 
-  private void revoked(Revoked request, Sink sink) {
+  private void revoked(Revoked request, int entryVersion, Sink sink) {
     List<Revoke> revokes = Events.revokes(request, era().founding());
     checkArgument(request.getFirst() > zone.last(), "position %s is taken", request.getFirst());
     checkArgument(
@@ -212,7 +217,7 @@ final class EventRecorder {
         EncodedChunk.chunks(revokes, request.getItemsList(), tree.size(), era().founding())) {
       Chunk chunk = encoded.chunk;
       encoded.leaves.forEach(leaf -> addLeaf(leaf, sink));
-      sink.put(key(Key.Kind.REVOKES, chunk.last()), encoded.packed);
+      putChunk(encoded, entryVersion, sink);
       for (int term : encoded.terms) {
         postings.add(term, chunk.last());
       }
@@ -233,6 +238,19 @@ final class EventRecorder {
     zone = zone.through(last, request.getAccepted().getLatestMicros());
     if (zone.size() >= ZONE_REVOKES) {
       closeZone(sink);
+    }
+  }
+
+  /** Only the stream reads the apps, and a search must not wade through megabytes of them. */
+  private void putChunk(EncodedChunk encoded, int entryVersion, Sink sink) {
+    Chunk chunk = encoded.chunk;
+    boolean wide =
+        entryVersion >= FIRST_VERSION_WITH_WIDE
+            && encoded.packed.length > WIDE_BYTES
+            && !chunk.apps().isEmpty();
+    sink.put(key(Key.Kind.REVOKES, chunk.last()), wide ? chunk.packWithoutApps() : encoded.packed);
+    if (wide) {
+      sink.put(key(Key.Kind.WIDE, chunk.last()), encoded.packed);
     }
   }
 

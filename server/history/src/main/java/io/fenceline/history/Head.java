@@ -80,6 +80,8 @@ record Head(
             position,
             Key.Kind.ROLL_CALL,
             calledThrough,
+            Key.Kind.WIDE,
+            position,
             Key.Kind.MANIFEST,
             event,
             Key.Kind.ERASURES,

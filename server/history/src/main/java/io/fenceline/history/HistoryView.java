@@ -62,7 +62,10 @@ final class HistoryView implements AutoCloseable {
   Chunk chunkWithAppsFrom(long position) {
     Era era = head.eraOfPosition(position);
     Cursor.Entry entry = storedChunk(era, position);
-    return Chunk.unpackWithApps(entry.number, entry.unpacker(), era.founding());
+    Key wide = Key.of(era.number(), Key.Kind.WIDE, entry.number);
+    return Chunk.unpackWithApps(entry.number, entry.unpacker(), era.founding())
+        .or(() -> Chunk.unpackWithApps(entry.number, records.get(wide).unpacker(), era.founding()))
+        .orElseThrow(() -> RecordLookup.lacks(wide));
   }
 
   private Cursor.Entry storedChunk(Era era, long position) {

@@ -26,6 +26,8 @@ record Key(int era, Kind kind, int group, long number) {
     DECIDED('D'),
     /** A {@link StoredSeal}, under its last position. */
     SEAL('S'),
+    /** A chunk once more with its apps, if they are so many that its own record leaves them out. */
+    WIDE('W'),
     /** A {@link StoredRollCall}, under its last position. */
     ROLL_CALL('C'),
     /** A bundle's manifest and the index of its leaf, under its event's number. */

@@ -102,7 +102,7 @@ final class RecordLookup implements AutoCloseable {
       case SEAL -> StoredSeal.firstOf(entry.number, entry.value);
       case ROLL_CALL -> StoredRollCall.unpack(entry.number, entry.unpacker()).statement().first();
       case ZONE -> PositionSpan.unpack(entry.unpacker()).first();
-      case HEADER, MANIFEST, ERASURES, EXCEPTIONS, REGISTRY, TILE, INDEX, CASES, TERMS ->
+      case HEADER, WIDE, MANIFEST, ERASURES, EXCEPTIONS, REGISTRY, TILE, INDEX, CASES, TERMS ->
           entry.number;
     };
   }

@@ -69,6 +69,20 @@ class PiecesTest {
     spares.close();
   }
 
+  @Test
+  void aPathThatIsOnlyLongOpensNoSpareLink() throws InterruptedException {
+    SpareLinks spares = sparesThatFailWhenDialled();
+    Thread.sleep(700);
+    spares.answered(System.nanoTime() - MILLISECONDS.toNanos(70));
+    assertThat(spares.areWantedFor(100_000)).isFalse();
+
+    Thread.sleep(300);
+    spares.answered(System.nanoTime() - MILLISECONDS.toNanos(270));
+
+    assertThatThrownBy(() -> spares.areWantedFor(100_000)).hasMessageContaining("dialled");
+    spares.close();
+  }
+
   private static ByteString zeroes(int size) {
     return ByteString.copyFrom(new byte[size]);
   }

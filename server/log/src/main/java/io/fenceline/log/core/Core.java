@@ -366,7 +366,7 @@ public final class Core {
     } else if (entry.hasRequest() || entry.hasExpiry()) {
       if (ledger.position() > positionBefore) {
         stages.applied(positionBefore + 1, nowNanos);
-        traces.applied(entry.getRequest(), positionBefore + 1, nowNanos);
+        traces.applied(committed, positionBefore + 1, nowNanos);
         fleet.revoked(nowNanos);
       }
     } else if (entry.hasSeals()) {

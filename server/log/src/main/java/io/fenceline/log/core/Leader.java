@@ -1,5 +1,6 @@
 package io.fenceline.log.core;
 
+import com.google.common.base.Suppliers;
 import io.fenceline.log.intake.AppRevokes;
 import io.fenceline.log.intake.Beat;
 import io.fenceline.log.intake.EndSettler;
@@ -57,6 +58,7 @@ final class Leader implements Intake.Log {
       LogEntry entry,
       CompletableFuture<ReadAhead> ahead,
       boolean fedByFollowers,
+      long sinceNanos,
       Consumer<@Nullable Answer> appliedOrAbandoned) {}
 
   private final long term;
@@ -84,6 +86,10 @@ final class Leader implements Intake.Log {
   private int requestsInFlight;
   private long lastEvictionNanos;
   private long applyNanos;
+  private long steppedNanos;
+
+  /** The requests that one step orders share a reading of the time, which is dear. */
+  private Supplier<Moment> stamp = this::readStamp;
 
   Leader(
       long term,
@@ -253,7 +259,7 @@ final class Leader implements Intake.Log {
   private void order(Request request, Consumer<@Nullable Answer> then) {
     Runnable committed = stages.startCommit(request);
     requestsInFlight++;
-    Moment.Builder now = time.get().toBuilder().setDecided(endTime.get().decided());
+    Moment now = stamp.get();
     propose(
         LogEntry.newBuilder()
             .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(now)),
@@ -264,6 +270,10 @@ final class Leader implements Intake.Log {
           }
           then.accept(answer);
         });
+  }
+
+  private Moment readStamp() {
+    return time.get().toBuilder().setDecided(endTime.get().decided()).build();
   }
 
   /** A Join or an Amend. The agent sends it again if nothing comes of it. */
@@ -279,6 +289,7 @@ final class Leader implements Intake.Log {
   }
 
   void step(long nowNanos) {
+    steppedNanos = nowNanos;
     sealing.step(nowNanos);
     beat.answered(requestsInFlight == 0 && sealing.hasCaughtUp());
     // The log's own revokes wait for those of a recovery's gap. One that came before the repeat of
@@ -303,11 +314,13 @@ final class Leader implements Intake.Log {
       propose(LogEntry.newBuilder().setBeginHolds(true), _ -> {});
     }
     tidier.step(nowNanos);
+    stamp = Suppliers.memoize(this::readStamp);
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();
     beat.step(hosts.all().size(), nowNanos);
     gatherer.flush();
+    stamp = this::readStamp;
   }
 
   /** How soon requests, renewals or a look for seals, have waited long enough. */
@@ -343,6 +356,7 @@ final class Leader implements Intake.Log {
             && fleet.isFedByFollowers();
     CompletableFuture<ReadAhead> ahead =
         reads ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
-    log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));
+    log.propose(
+        term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, steppedNanos, then));
   }
 }

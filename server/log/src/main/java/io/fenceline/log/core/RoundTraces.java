@@ -78,7 +78,8 @@ public final class RoundTraces {
   }
 
   /** A request has been applied, and took this position first. */
-  void applied(OrderedRequest ordered, long position, long nowNanos) {
+  void applied(Committed committed, long position, long nowNanos) {
+    OrderedRequest ordered = committed.entry().getRequest();
     Request request = ordered.getRequest();
     if ((request.hasRevoke() || request.hasGroup())
         && nowNanos - startedNanos >= SPACING_NANOS
@@ -91,8 +92,10 @@ public final class RoundTraces {
       long intakeNanos = nanosBetween(Interval.of(requested), Interval.of(ordered.getOrdered()));
       // An exact reading would have a follower probe the others' clocks as often as a leader.
       long commitNanos =
-          nanosBetween(
-              Interval.of(ordered.getOrdered()).midpoint(), log.roughlyNow().time().midpoint());
+          committed.proposal() instanceof Leader.Proposal own
+              ? nowNanos - own.sinceNanos()
+              : nanosBetween(
+                  Interval.of(ordered.getOrdered()).midpoint(), log.roughlyNow().time().midpoint());
       open.put(position, new TracedRound(position, intakeNanos, commitNanos, nowNanos));
     }
   }

@@ -22,6 +22,7 @@
  * holds: -DN=4 -DOLD=15 -DNEW=7 -DTERMS=3 -DSLOTS=1 -DMARK
  * fails: -DN=4 -DOLD=7 -DNEW=11 -DTERMS=3 -DSLOTS=1 -DOWN_MEMBERS
  * fails: -DN=4 -DOLD=7 -DNEW=15 -DTERMS=3 -DSLOTS=1 -DANY_CANDIDATE
+ * fails: -DN=4 -DOLD=7 -DNEW=15 -DTERMS=3 -DSLOTS=1 -DANYONE_YIELDS
  * fails: -DN=3 -DNO_GATE
  * fails: -DN=3 -DNO_TERM
  * fails: -DN=3 -DNO_ABSTAIN
@@ -43,6 +44,7 @@
  * NO_SECOND_ROUND  one answer from every node is enough, even if some restarted meanwhile
  * NO_CONFIRM       a candidate counts the vote of a node that has restarted since
  * ANY_CANDIDATE    a node votes for one that neither its own log nor a committed entry names
+ * ANYONE_YIELDS    an old member too votes for a shorter log during a change
  * OWN_MEMBERS      it surveys the old members, whatever their answers say
  * TOO_MANY_LOST    the assumption does not hold
  */
@@ -190,13 +192,21 @@ inline checkLeaders() {
 #define ESTABLISHED(k) (IN_STAGE(BEFORE, campaign[k].sets) || NAMES(1, k) || NAMES(2, k) || NAMES(3, k))
 #define MAY_BACK(i, k) (KNOWS(i, campaign[k].sets) || ESTABLISHED(k))
 #endif
+/* During the change, the old members hold all that is committed, and the candidate needs them too. */
+#ifdef ANYONE_YIELDS
+#define MAY_YIELD(i, t) (stageOf[node[i].last] == JOINT && stageOf[t] == JOINT)
+#else
+#define MAY_YIELD(i, t) (node[i].sets == 2 && stageOf[node[i].last] == JOINT && stageOf[t] == JOINT)
+#endif
+#define YIELDS(i, t) (MAY_YIELD(i, t) && HAS(logOf[node[i].last], t))
 #define VOTE(i, k) :: d_step { \
   MAY_BACK(i, k) && node[i].gate != SHUT && campaign[k].term > 0 && campaign[k].last >= node[i].floor \
     && (campaign[k].term > node[i].term \
         || (campaign[k].term == node[i].term && !node[i].voted && !node[i].abstains)) -> \
   seen = campaign[k].term; seeTerm(i, seen); \
   if \
-  :: campaign[k].last >= node[i].last -> node[i].voted = 1; node[i].backs = node[i].backs | BIT(k) \
+  :: campaign[k].last >= node[i].last || YIELDS(i, campaign[k].last) -> \
+     node[i].voted = 1; node[i].backs = node[i].backs | BIT(k) \
   :: else \
   fi; SORT }
 

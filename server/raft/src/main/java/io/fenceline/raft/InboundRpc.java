@@ -37,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ record InboundRpc(
     LocalNode self,
     RaftServerService raft,
     Supplier<Membership> membership,
+    UnaryOperator<LogEnd> countedForVote,
     LongSupplier term,
     StartGate gate,
     RestartMark mark,
@@ -174,8 +176,18 @@ record InboundRpc(
 
   private void vote(Call call, RequestVoteRequest request, Candidacy candidacy) {
     if (admit(call, request.getServerId(), gate.admits(request))) {
-      offload(call, _ -> consider(call, request, candidacy));
+      offload(call, _ -> consider(call, asCounted(request), candidacy));
     }
+  }
+
+  /** The library still refuses it if this node's log has grown meanwhile. */
+  private RequestVoteRequest asCounted(RequestVoteRequest request) {
+    LogEnd counted =
+        countedForVote.apply(new LogEnd(request.getLastLogTerm(), request.getLastLogIndex()));
+    return request.toBuilder()
+        .setLastLogTerm(counted.term())
+        .setLastLogIndex(counted.index())
+        .build();
   }
 
   /**

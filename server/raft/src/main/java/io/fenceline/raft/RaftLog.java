@@ -231,6 +231,7 @@ public final class RaftLog implements ReplicatedLog {
             self,
             jraft.node(),
             jraft::membership,
+            candidate -> storage.log().countedForVoteOf(self.member(), candidate),
             jraft::term,
             gate,
             mark,

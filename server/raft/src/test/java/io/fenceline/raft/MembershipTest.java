@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import io.fenceline.raft.TestCluster.Node;
@@ -73,9 +72,6 @@ class MembershipTest {
 
   /** The other follower's disk holds the change back until the leader has gone. */
   @Test
-  @KnownBug(
-      name = "majority-cannot-elect-a-newer-member",
-      failsWith = "a leader among three of four")
   void soDoesOneIfTheLeaderDiesBeforeTheAdditionIsCommitted() throws Exception {
     for (int setUp = 0; !losesItsLeaderDuringAnAddition(root.resolve("" + setUp)); setUp++) {
       assertThat(setUp).as("set-ups that an election has spoilt").isLessThan(5);

@@ -124,6 +124,21 @@ public final class LogStore implements LogStorage, AutoCloseable {
     return latest;
   }
 
+  /**
+   * What a candidate's log counts as for this member's vote. While the member is being added, the
+   * old members hold all that is committed, and a candidate that is in the same change needs most
+   * of them too. So the newcomer does not hold its own later entries against it. Those who have not
+   * heard of the newcomer would not vote for it, and nobody could win. See gate.pml.
+   */
+  public LogEnd countedForVoteOf(Member member, LogEnd candidate) {
+    LogEnd own = end();
+    if (candidate.reaches(own) || !history.isAddingFrom(candidate.index(), member)) {
+      return candidate;
+    }
+    LogEntry shared = getEntry(candidate.index());
+    return shared != null && shared.getId().getTerm() == candidate.term() ? own : candidate;
+  }
+
   /** See {@link MemberHistory#isEstablished}. */
   public boolean isEstablished(Member member, long committedIndex) {
     return history.isEstablished(member, members::getSnapshot, committedIndex);

@@ -1,5 +1,7 @@
 package io.fenceline.raft.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -32,6 +34,18 @@ final class MemberHistory {
 
   synchronized void dropBefore(long index) {
     stored.headMap(index).clear();
+  }
+
+  /** Whether the log, from this entry to its end, is within one change that adds this member. */
+  synchronized boolean isAddingFrom(long index, Member member) {
+    Long began = stored.floorKey(index);
+    if (began == null) {
+      return false;
+    }
+    Membership change = requireNonNull(stored.get(began));
+    return !change.old().isEmpty()
+        && !change.old().contains(member)
+        && stored.tailMap(began).values().stream().allMatch(change::equals);
   }
 
   /**

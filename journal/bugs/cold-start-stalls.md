@@ -55,3 +55,7 @@ A reviewer objected that no quicker or shorter replay could pass that test, whic
 `aStartReplaysNoEntryThatWasSecondsOld` is a second expected failure, which counts the entries that are replayed, so
 earlier snapshots would pass it. Its nodes stop in order, so a snapshot at each stop would pass too, and leave the stall
 after a kill.
+
+## A snapshot at each stop
+
+That was proposed again, and not built. It helps only when the whole log is stopped in order, and then it moves the work from the start to the stop of the same outage. The stall after a kill, which is the one that was seen, would remain.

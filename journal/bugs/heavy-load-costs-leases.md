@@ -26,3 +26,8 @@ it does not depend on the machine. The large fleet has no test.
 
 A reviewer objected that the test forbids refusing the request. That is meant, since the manual allows the request, and a
 refused revoke leaves access open. The objection that it has no fleet stands.
+
+## Refusing such a request
+
+A later reading proposed to refuse such a batch with "split it", and to take any single target. That was not built. The request takes about 0.1 s of a lease of 3.5 s, so it does harm only on a machine that is many times too slow, while
+the refusal would leave access open for every caller of 0.6.0 that does not split. The [window](../a-window-that-follows-the-commit.md) lets only one of the heaviest in at a time.

@@ -35,3 +35,18 @@ on entries could close most of this.
 
 The tester's script holds. `MembershipTest` has the replacement, and a plain addition, which the tester had suspected
 and which failed too. `soDoesOneIfTheLeaderDiesBeforeTheAdditionIsCommitted` is an expected failure.
+
+## Closing the rest
+
+The stop needs an old member that has the change, and a newcomer with a longer log. The old member then lacks the newcomer's vote, and the newcomer lacks the vote of whoever missed the change. So one of the two refusals must go,
+and it is the newcomer's that protects nothing. While the change is in its joint stage, every commit is on a majority of the old members, and a candidate in that stage needs such a majority too.
+
+A newcomer now votes for a candidate whose log is a prefix of its own, if both end within the change that adds it. `gate.pml` holds with that for an addition and a removal, and `ANYONE_YIELDS` fails. A second planted bug, in which the newcomer
+yields at any stage, was not caught: it needs four terms, and the model has three. The replacement's model, which CI does not run, was not run again. No message changed.
+
+| Not built | Why |
+| --- | --- |
+| Announce the newcomer in an entry, and have surveys ask it | After an addition that is given up, a start of the whole log would wait for a node that is gone. |
+| Append nothing behind the change until it commits | The library appends the change from a thread of its own, so proposals could not be held at that moment. |
+
+The former expected failure in `MembershipTest` now passes unchanged.

@@ -59,3 +59,8 @@ fleet were not measured. `oneEntryTellsTheHostsOfAWholeMass` now passes.
 
 `EndDatesTest.aMassOfEndsCostsNoLeaseOnANodeThatTakesTwoSecondsForEachEntryOfEnds` shows what is left, on a clock that
 the test moves. Its 400,000 ends need three entries, and no renewal counts until the last. No further fix was tried.
+
+## Refusing a crowded second
+
+A later reading proposed to refuse a grant whose second already has too many ends. That was not built. Consents that end on a date all end at midnight, and a connector cannot move that moment. It would
+turn a pause of seconds into grants that are never made. It also needs a count for each second in the ledger, and a scan of the stored ends at the upgrade.

@@ -34,3 +34,12 @@ But a stolen node could plant such a key for any host, where it would lie unnoti
 The agent could instead keep its former credential, and go back to it when the new one is refused for its issuer. The log
 still knows that key, so nothing more is trusted. It has to be kept on the disk and shared with a standby, and the
 expected failure, which has no agent, would have to be replaced. That is the design to try.
+
+## The former credential
+
+That design is built. The agent saves `former.pem` before each renewal, and turns to it when a log node refuses the renewal for its signer. The log's rules did not change.
+
+The log may record the new key just after one node has refused it, and the former key could then never renew. So the agent tries the renewal again once 4 s have passed and a node asks for a key. That is before the
+second request, at which a node would report a copy. If the former is refused too, the agent alternates.
+
+`CredentialsIT.aHostGoesBackToItsFormerKeyIfTheSignerOfItsRenewalIsWithdrawn` has a real agent. The late record has no test. It costs one more synced file for each renewal.

@@ -60,7 +60,7 @@ class FeederLinkTest extends OnOneNode {
     assertThat(fleet).allMatch(child -> through(child) == position);
 
     long next = node.revoke(LABS);
-    node.pass(40);
+    node.pass(30);
     assertThat(fleet).allMatch(child -> through(child) == position);
 
     var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(position));

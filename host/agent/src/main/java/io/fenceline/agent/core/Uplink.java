@@ -46,6 +46,10 @@ final class Uplink {
   private KeptFrames kept = new KeptFrames();
   private HandedChildren handed = new HandedChildren(this::release);
   private Merger merger;
+
+  /** Feeds wait for the next step, so that the rounds that are read together leave together. */
+  private boolean mayRelease;
+
   private int lastNumber;
   private int owing;
   private FromChildren.Builder gathered = FromChildren.newBuilder();
@@ -160,6 +164,10 @@ final class Uplink {
       send();
     }
     long nextNanos = Math.min(dueNanos, Math.min(merger.dueNanos(nowNanos), handed.step(nowNanos)));
+    if (mayRelease) {
+      mayRelease = false;
+      List.copyOf(holding).forEach(link -> releaseIfOpen(link, nowNanos));
+    }
     while (!holding.isEmpty()) {
       long closedNanos = holding.getFirst().window.nanosUntilOpen(nowNanos);
       if (closedNanos > 0) {
@@ -225,10 +233,8 @@ final class Uplink {
       }
     }
     takeOver(message, nowNanos);
-    for (Link link : fed) {
-      link.isFed = false;
-      releaseIfOpen(link, nowNanos);
-    }
+    fed.forEach(link -> link.isFed = false);
+    mayRelease |= !fed.isEmpty();
     while (!keptByName.isEmpty() && !kept.has(keptByName.firstEntry().getKey())) {
       keptByName.pollFirstEntry();
     }

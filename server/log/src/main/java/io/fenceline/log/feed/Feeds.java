@@ -15,9 +15,9 @@ import java.util.function.BiConsumer;
  *
  * <p>A receipt waits for every host, so one stalled path would hold them all. Each host therefore
  * has two parents, on different paths. The primary begins a round when the ledger has changed and
- * the last round has been answered. The backup feeds only a host that the leader names for lacking
- * an {@link Overdue} revoke, and sends all later ones too. Its feeds to one host are further apart
- * than a receipt usually takes, so lateness cannot feed on itself.
+ * its {@link Pace} allows. The backup feeds only a host that the leader names for lacking an {@link
+ * Overdue} revoke, and sends all later ones too. Its feeds to one host are further apart than a
+ * receipt usually takes, so lateness cannot feed on itself.
  *
  * <p>Nothing is queued for a slow subscriber: it keeps a cursor. Invariant: a subscriber is in at
  * most one of {@link #unchecked}, {@link #transfers} and a {@link FeedGroup}, and is sent nothing
@@ -32,6 +32,7 @@ public final class Feeds {
   private final Rounds backups;
   private final Overdue overdue;
   private Extent begun = new Extent(-1, -1, -1);
+  private Extent seen = begun;
   private long steppedNanos;
 
   Feeds(Ledger ledger, BiConsumer<AgentConnection, String> otherHistory, long nowNanos) {
@@ -143,7 +144,9 @@ public final class Feeds {
   /** Zero or less if a round is due. */
   public long nanosUntilDue(long nowNanos) {
     long untilPrimaries =
-        Extent.of(ledger).equals(begun) ? Long.MAX_VALUE : primaries.nanosUntilOpen(nowNanos);
+        Extent.of(ledger).equals(begun)
+            ? Long.MAX_VALUE
+            : primaries.nanosUntilOpen(false, nowNanos);
     long untilRound = Math.min(untilPrimaries, overdue.nanosUntil(nowNanos));
     return Math.min(
         Math.min(primaries.nanosUntilDue(nowNanos), backups.nanosUntilDue(nowNanos)),
@@ -158,9 +161,11 @@ public final class Feeds {
     transfers.round(nowNanos);
     primaries.step(nowNanos);
     Extent whole = Extent.of(ledger);
-    if (!whole.equals(begun) && primaries.nanosUntilOpen(nowNanos) <= 0) {
+    boolean atCommit = !whole.equals(seen);
+    seen = whole;
+    if (!whole.equals(begun) && primaries.nanosUntilOpen(atCommit, nowNanos) <= 0) {
       begun = whole;
-      primaries.begin(overdue.usualNanos(), nowNanos);
+      primaries.begin(nowNanos);
       primaries.step(nowNanos);
     }
     overdue.applied(whole.position(), nowNanos);
@@ -183,7 +188,7 @@ public final class Feeds {
       }
     }
     if (late.stream().anyMatch(host -> host.wanted)) {
-      backups.begin(overdue.usualNanos(), nowNanos);
+      backups.begin(nowNanos);
       backups.step(nowNanos);
     }
   }

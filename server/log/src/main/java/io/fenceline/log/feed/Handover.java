@@ -79,10 +79,13 @@ final class Handover {
     return feeds.lateNanos();
   }
 
-  /** One of them has answered a question in this time. */
+  /**
+   * One of them has answered a question in this time. Only the shortest counts, since a queue at
+   * the feeder that was taken for distance would bring it more rounds.
+   */
   void timed(long sampleNanos) {
     if (all != null) {
-      all.roundTripNanos = Session.smoothed(all.roundTripNanos, sampleNanos);
+      all.roundTripNanos = Math.min(all.roundTripNanos, sampleNanos);
     }
   }
 

@@ -57,10 +57,6 @@ final class Overdue {
     }
   }
 
-  long usualNanos() {
-    return usual.nanos();
-  }
-
   long patienceNanos() {
     return Math.min(expectedNanos() * 3 / 2, longestPatienceNanos());
   }

@@ -20,14 +20,15 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Sends the live feed to some subscribers, each as fast as it answers.
+ * Sends the live feed to some subscribers, in rounds.
  *
  * <p>Every revoke must reach every host, and a packet costs the same whether it holds one revoke or
- * a thousand. So feeds are cumulative: a round sends each connection everything after its position,
- * as soon as its {@link FeedWindow} is open.
+ * a thousand. So feeds are cumulative: a round sends each connection everything after its position.
+ * A host gets that once its {@link FeedWindow} is open. A feeder gets it at once, and keeps its
+ * hosts' windows itself.
  *
  * <p>A receipt waits for the last host, so feeding the others more often would only take time from
- * it. The rounds therefore have a window too, which opens once nearly all hosts have answered.
+ * it. The rounds therefore keep to a {@link Pace}.
  *
  * <p>Invariant: each group is either {@link #served} or {@link #queued}.
  */
@@ -46,9 +47,6 @@ final class Rounds {
   /** A round does not wait for two stragglers, and one more among each so many hosts. */
   private static final int HOSTS_PER_STRAGGLER = 100;
 
-  /** Heartbeats and leases wait for the next round, and this is well within their slack. */
-  private static final long LONGEST_PATIENCE_NANOS = 2 * FeedWindow.SILENT_NANOS;
-
   /** A run of revokes, encoded once for all the subscribers that are at its start. */
   @SuppressWarnings("ArrayRecordComponent") // Feeders are sent each array once, by identity.
   private record Batch(byte[] frame, Extent end) {}
@@ -61,8 +59,7 @@ final class Rounds {
   private final Answers answers = new Answers();
   private final Map<Long, Batch> encoded = new HashMap<>();
   private final List<Subscriber> behind = new ArrayList<>();
-  private final FeedWindow window = new FeedWindow();
-  private long patienceNanos = FeedWindow.SILENT_NANOS;
+  private final Pace pace = new Pace();
 
   /** The longest distance in this round so far, and in the last. */
   private long farthestNanos;
@@ -127,19 +124,14 @@ final class Rounds {
   }
 
   /** Zero or less if the next round need not wait for answers. */
-  long nanosUntilOpen(long nowNanos) {
-    return window.nanosUntilOpen(patienceNanos, nowNanos);
+  long nanosUntilOpen(boolean atCommit, long nowNanos) {
+    return pace.nanosUntilOpen(atCommit, nowNanos);
   }
 
-  /**
-   * Begins a round, for the ledger as it will be when each connection's turn comes.
-   *
-   * @param receiptNanos how long a receipt usually stays open. A slow fleet gets longer to answer.
-   */
-  void begin(long receiptNanos, long nowNanos) {
-    patienceNanos = Math.clamp(receiptNanos / 3, FeedWindow.SILENT_NANOS, LONGEST_PATIENCE_NANOS);
+  /** Begins a round, for the ledger as it will be when each connection's turn comes. */
+  void begin(long nowNanos) {
     if (subscribers > FeedWindow.FEW_HOSTS) {
-      window.sent(ledger.position(), farthestNanos, nowNanos);
+      pace.begun(ledger.position(), farthestNanos, nowNanos);
     }
     lastFarthestNanos = farthestNanos;
     farthestNanos = 0;
@@ -166,7 +158,7 @@ final class Rounds {
       sendBurst(nowNanos);
     }
     answers.settle(2 + subscribers / HOSTS_PER_STRAGGLER, isAnyDue(nowNanos), nowNanos);
-    window.answered(answers.nearlyThrough());
+    pace.answered(answers.nearlyThrough(), nowNanos);
   }
 
   private boolean isAnyDue(long nowNanos) {
@@ -208,7 +200,6 @@ final class Rounds {
     boolean writable = group.connection.writable();
     boolean hasAll = true;
     long through = whole.position();
-    int feeds = 0;
     int bytes = 0;
     // Every host that a receipt waits for has these, so a backup need not send them.
     long sealed = ledger.firstOpen() - 1;
@@ -223,16 +214,14 @@ final class Rounds {
           : !subscriber.has(whole)) {
         Batch batch = encoded.computeIfAbsent(after, _ -> encode(after, whole));
         send(batch, subscriber);
-        answers.await(subscriber, distanceNanos + patienceNanos, nowNanos);
+        answers.await(subscriber, distanceNanos + pace.patienceNanos(), nowNanos);
         subscriber.wanted &= !batch.end.equals(whole);
         hasAll &= batch.end.equals(whole);
         through = Math.min(through, batch.end.position());
-        feeds++;
         bytes = Math.max(bytes, batch.frame.length);
       }
     }
-    // The window must not close on a newcomer's answer alone.
-    if (feeds == group.members.size() && subscribers > FeedWindow.FEW_HOSTS) {
+    if (bytes > 0 && !group.connection.isFeeder() && subscribers > FeedWindow.FEW_HOSTS) {
       group.window.sent(through, distanceNanos, nowNanos);
     }
     if (hasAll) {

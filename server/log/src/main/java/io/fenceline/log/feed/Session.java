@@ -63,7 +63,7 @@ final class Session {
   }
 
   /** A queue comes and goes within a few samples, so the estimate rises only slowly. */
-  static long smoothed(long estimateNanos, long sampleNanos) {
+  private static long smoothed(long estimateNanos, long sampleNanos) {
     return sampleNanos <= estimateNanos
         ? sampleNanos
         : Math.min(sampleNanos, estimateNanos + estimateNanos / 4 + 100_000);

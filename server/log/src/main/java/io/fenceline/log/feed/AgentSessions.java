@@ -41,6 +41,7 @@ public final class AgentSessions {
   private final Forwarder forwarder;
   private final HostClockPoller clocks;
   private final Feeds feeds;
+  private final Detours detours;
 
   /** Every session but those that are handed over. */
   private final HeartbeatWheel heartbeats;
@@ -66,6 +67,7 @@ public final class AgentSessions {
     this.forwarder = forwarder;
     this.heartbeats = new HeartbeatWheel(nowNanos);
     this.feeds = new Feeds(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
+    this.detours = new Detours(ledger, feeds);
   }
 
   public Feeds feeds() {
@@ -85,6 +87,7 @@ public final class AgentSessions {
     } else if (feeder == null) {
       fromHost(session, message, nowNanos);
     } else if (message.hasChildren()) {
+      detours.heard(feeder, nowNanos);
       feeder.received(message.getChildren(), nowNanos);
     } else {
       refuse(link, "a feeder speaks only for its agents", false);
@@ -116,6 +119,7 @@ public final class AgentSessions {
       unsubscribe(session);
     }
     if (session != null) {
+      detours.closed(session, feeder);
       heartbeats.remove(session);
     }
   }
@@ -145,8 +149,17 @@ public final class AgentSessions {
     feeders.values().forEach(FeederLink::flush);
   }
 
-  /** Feeds those of the late tables whose backup this node is, and any that it cannot place yet. */
-  public void backUp(Collection<Integer> lateTables, long nowNanos) {
+  /** Feeds the hosts of stalled feeders, and returns the tables that it has no spare link to. */
+  public List<Integer> bypassStalledFeeders(long nowNanos) {
+    return detours.step(nowNanos);
+  }
+
+  /**
+   * Feeds those of the late tables whose backup this node is, and any that it cannot place yet.
+   *
+   * @param again whether to feed those too that it has just fed
+   */
+  public void backUp(Collection<Integer> lateTables, boolean again, long nowNanos) {
     unplaced.keySet().removeIf(session -> session.tableNumber(ledger) != 0);
     List<Subscriber> late = new ArrayList<>(unplaced.values());
     for (int table : lateTables) {
@@ -155,11 +168,11 @@ public final class AgentSessions {
         late.addAll(backups.get(TableKey.of(row)));
       }
     }
-    feeds.backUp(late, nowNanos);
+    feeds.backUp(late, again, nowNanos);
   }
 
   public void backUpAll(long nowNanos) {
-    feeds.backUp(List.copyOf(backups.values()), nowNanos);
+    feeds.backUp(List.copyOf(backups.values()), false, nowNanos);
   }
 
   public void sendRoster(TableKey table) {
@@ -283,6 +296,7 @@ public final class AgentSessions {
         feeders.put(link, feeder);
       } else {
         hosts.add(link);
+        detours.opened(session);
       }
     }
   }

@@ -78,7 +78,7 @@ class HandoverTest extends OnOneNode {
   void theNextRoundWaitsForTheFeedersAnswer() {
     long position = node.revoke(LABS);
     var _ = node.offer(OneNode.revoking("", LABS));
-    node.pass(40);
+    node.pass(25);
     long next = node.ledger.position();
     assertThat(next).isGreaterThan(position);
     assertThat(children).allMatch(child -> through(child) == position);

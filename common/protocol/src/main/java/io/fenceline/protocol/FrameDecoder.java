@@ -17,6 +17,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     this.maxBytes = maxBytes;
   }
 
+  int unfinishedBytes() {
+    return actualReadableBytes();
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     if (refused) {

@@ -84,6 +84,12 @@ public final class Framing {
     };
   }
 
+  /** How much of its next message a {@link #pipeline} has read. */
+  public static int unfinishedBytes(Channel channel) {
+    FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
+    return decoder == null ? 0 : decoder.unfinishedBytes();
+  }
+
   /** A message with its length in front, to encode once and write to many channels. */
   public static byte[] frame(MessageLite message) {
     int size = message.getSerializedSize();

@@ -21,6 +21,11 @@ public final class KeptFrames {
     return total - bytes;
   }
 
+  /** All that it has counted, kept or not. */
+  public long totalBytes() {
+    return total;
+  }
+
   public boolean has(long name) {
     return total - name <= KEPT_BYTES;
   }

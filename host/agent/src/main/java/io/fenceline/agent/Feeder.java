@@ -54,6 +54,7 @@ public final class Feeder implements AutoCloseable {
   private final Links links;
   private final FeederCore core;
   private final TickTimer timer = new TickTimer(loop, this::tick);
+  private final FeederMemory memory = new FeederMemory();
   private final List<FeederChild> unflushed = new ArrayList<>();
   private long bytesFromLog;
   private long bytesToAgents;
@@ -92,7 +93,7 @@ public final class Feeder implements AutoCloseable {
                     Tls.server(credential),
                     FromAgent.getDefaultInstance(),
                     MAX_MESSAGE_BYTES,
-                    () -> new FeederChild(this, core)))
+                    () -> new FeederChild(this, core, memory)))
             .bind(listen)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -146,6 +147,7 @@ public final class Feeder implements AutoCloseable {
       unflushed.get(i).flush();
     }
     unflushed.clear();
+    memory.enforce();
     timer.dueIn(System.nanoTime(), delayNanos);
   }
 

@@ -199,6 +199,7 @@ public final class FeederCore {
       nodes.chooseBackup(now);
       links.values().forEach(link -> place(link, now));
       keepAlive(now);
+      freeUnusedUplinks();
     }
     return passOn(now);
   }
@@ -224,6 +225,15 @@ public final class FeederCore {
       links.values().stream()
           .filter(link -> link.uplink == null && link.hello != null)
           .forEach(link -> link.child.send(START_OVER));
+    }
+  }
+
+  /** So only two connections keep 64 MiB of frames each, however many nodes it has used. */
+  private void freeUnusedUplinks() {
+    for (int node = 0; node < uplinks.size(); node++) {
+      if (node != nodes.primary() && node != nodes.backup() && uplinks.get(node).keepsMuch()) {
+        outbox.hangUp(node);
+      }
     }
   }
 

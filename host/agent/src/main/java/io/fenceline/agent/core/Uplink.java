@@ -37,6 +37,8 @@ final class Uplink {
 
   private static final int MESSAGE_BYTES = 256 << 10;
 
+  private static final int LITTLE_KEPT_BYTES = 4 << 20;
+
   private final int node;
   private final Outbox outbox;
   private final Map<Integer, Link> children = new LinkedHashMap<>();
@@ -186,6 +188,11 @@ final class Uplink {
       outbox.send(node, FromAgent.newBuilder().setChildren(gathered).build());
     }
     clear();
+  }
+
+  /** Whether it keeps many frames, which go only with the connection. */
+  boolean keepsMuch() {
+    return kept.totalBytes() > LITTLE_KEPT_BYTES;
   }
 
   private void clear() {

@@ -5,6 +5,7 @@
  * be put off for any number of ticks, which covers pauses, splits and late or lost messages. A
  * replica may lag, restart from a snapshot, and lead or believe that it leads at any moment. Since
  * replicas affect each other only through the log, one stands for all; -DREPLICAS=2 holds too.
+ * The log may grant any request, however far its host lags: lag.pml has the leader's test of that.
  *
  * The claim: an effect under the old epoch lands neither after the bound nor after the seal.
  * verification/models/check runs each line below. Each switch takes one rule out.

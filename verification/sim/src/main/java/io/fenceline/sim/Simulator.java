@@ -74,6 +74,12 @@ public final class Simulator {
         tally.addAll(tables.world.judge.tally);
         return Optional.empty();
       }
+      if (LagSimulation.covers(seed)) {
+        LagSimulation lag = new LagSimulation(seed, trace);
+        lag.run();
+        tally.addAll(lag.world.judge.tally);
+        return Optional.empty();
+      }
       Simulation simulation = new Simulation(seed, trace);
       simulation.run();
       tally.addAll(simulation.world.judge.tally);

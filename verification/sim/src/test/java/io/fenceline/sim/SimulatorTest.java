@@ -93,6 +93,13 @@ class SimulatorTest {
   }
 
   @Test
+  void aFarHostWorksAndOneThatTrailsByALeaseDelaysNoReceipt() {
+    assertThat(Simulator.run(LagSimulation.FIRST_SEED, 20, new Tally()))
+        .as("replay with verification/sim/run SEED")
+        .isEmpty();
+  }
+
+  @Test
   void aStepThatEqualsABootClocksDriftIsNotBelieved() {
     assertThat(Simulator.run(GapSimulation.FIRST_SEED + 805, 1, new Tally())).isEmpty();
   }

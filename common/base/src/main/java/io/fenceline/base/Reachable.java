@@ -8,12 +8,23 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses among a name's addresses for every dialler. It tries them as RFC 8305 does, with plain
  * connections that it closes again, since the libraries that make the real ones take one address.
+ *
+ * <p>An address may accept connections and serve nothing, as a paused node's does. Its caller then
+ * soon asks again. So a question that is repeated begins with a random address, and a later one
+ * with the address that was given last. Taking turns would fail a caller that asks twice for each
+ * attempt.
  */
 public final class Reachable {
   /** How long an address has to itself, unless it fails sooner. */
@@ -22,17 +33,48 @@ public final class Reachable {
   /** How long it waits after the last has been dialled. */
   private static final long PATIENCE_MILLIS = 1_000;
 
+  /** Every dialler has given up on a silent peer by then. */
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(40);
+
+  private static final int MOST_NAMES = 1_024;
+
+  private record Name(Set<InetAddress> addresses, int port) {}
+
+  private record Answer(InetAddress address, long nanos) {}
+
+  private static final Map<Name, Answer> ANSWERS = new ConcurrentHashMap<>();
+
   private Reachable() {}
 
   /**
-   * The first that accepts a connection, or else the first of all, so that the caller meets its
-   * fault. It blocks if there are several.
+   * The first that accepts a connection, or else the first that it tried, so that the caller meets
+   * its fault. It blocks if there are several.
    */
   public static InetSocketAddress among(InetAddress[] addresses, int port) throws IOException {
-    InetSocketAddress first = new InetSocketAddress(addresses[0], port);
     if (addresses.length == 1) {
-      return first;
+      return new InetSocketAddress(addresses[0], port);
     }
+    List<InetAddress> order = Arrays.asList(addresses.clone());
+    Name name = new Name(Set.copyOf(order), port);
+    Answer last = ANSWERS.get(name);
+    if (last != null) {
+      boolean isRepeat = System.nanoTime() - last.nanos() < REPEAT_NANOS;
+      int start =
+          isRepeat
+              ? ThreadLocalRandom.current().nextInt(order.size())
+              : order.indexOf(last.address());
+      Collections.rotate(order, -start);
+    }
+    InetSocketAddress found = race(order.toArray(InetAddress[]::new), port);
+    if (ANSWERS.size() >= MOST_NAMES) {
+      ANSWERS.clear();
+    }
+    ANSWERS.put(name, new Answer(found.getAddress(), System.nanoTime()));
+    return found;
+  }
+
+  private static InetSocketAddress race(InetAddress[] addresses, int port) throws IOException {
+    InetSocketAddress first = new InetSocketAddress(addresses[0], port);
     List<SocketChannel> tried = new ArrayList<>();
     try (Selector selector = Selector.open()) {
       for (int i = 0; i < addresses.length; i++) {

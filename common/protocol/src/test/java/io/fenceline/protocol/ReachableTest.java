@@ -9,7 +9,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** It is not beside its class, since the harness depends on that module. */
 @SuppressWarnings("AddressSelection") // They are numbers.
@@ -36,6 +40,23 @@ class ReachableTest {
       assertThat(first.isConnected() && second.isConnected()).as("its backlog is full").isTrue();
 
       assertThat(Reachable.among(both, node.getLocalPort()).getAddress()).isEqualTo(two);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneThatAcceptsAndServesNothingDoesNotWinEveryDial(int questionsPerDial) throws IOException {
+    try (ServerSocket node = new ServerSocket(FreePorts.one(), 200, two);
+        ServerSocket paused = new ServerSocket(node.getLocalPort(), 200, one)) {
+      List<InetAddress> dialled = new ArrayList<>();
+      for (int i = 1; i <= 40 * questionsPerDial; i++) {
+        InetAddress found = Reachable.among(both, paused.getLocalPort()).getAddress();
+        if (i % questionsPerDial == 0) {
+          dialled.add(found);
+        }
+      }
+
+      assertThat(dialled).contains(two);
     }
   }
 

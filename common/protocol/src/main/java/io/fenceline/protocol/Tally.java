@@ -44,6 +44,12 @@ public final class Tally {
 
   private static final int PLACES_PER_REPORT = 16;
 
+  /**
+   * If more hosts than this are refused their leases, the fault is the log's. They then stay in the
+   * summary, since a whole fleet's single reports would keep the leader from recovering.
+   */
+  private static final int MOST_UNLEASED = 4;
+
   /** What a parent knows of one of its hosts. */
   public interface Host {
     /** Takes a report that no summary speaks for. */
@@ -70,6 +76,7 @@ public final class Tally {
     private long acknowledged;
     private long roster;
     private boolean clean = true;
+    private boolean unleased;
 
     /** The roster under which it is in the list, or -1. */
     private long listedRoster = -1;
@@ -103,6 +110,7 @@ public final class Tally {
   private HostList list = HostList.getDefaultInstance();
   private Summary sent = Summary.getDefaultInstance();
   private int present;
+  private int unleased;
   private long furthest;
   private boolean heard;
   private boolean outdated;
@@ -146,7 +154,10 @@ public final class Tally {
     return seat;
   }
 
-  public void reported(Seat seat, Report report) {
+  public void reported(Seat seat, Report said) {
+    setUnleased(seat, said.getUnleased());
+    Report report =
+        seat.unleased && unleased > MOST_UNLEASED ? said.toBuilder().clearUnleased().build() : said;
     if (seat.through <= sent.getThrough() && report.getThrough() > sent.getThrough()) {
       summary.setLastTable(seat.name);
     }
@@ -169,6 +180,11 @@ public final class Tally {
     heard = true;
   }
 
+  private void setUnleased(Seat seat, boolean value) {
+    unleased += Boolean.compare(value, seat.unleased);
+    seat.unleased = value;
+  }
+
   /** Whether the last of the hosts that were furthest behind has now moved on. */
   public boolean isRoundOver() {
     return atAnswered <= 0;
@@ -187,6 +203,7 @@ public final class Tally {
   /** No later summary speaks for this host. */
   public void leave(Seat seat) {
     seat.gone = true;
+    setUnleased(seat, false);
     present--;
     outdated = true;
     heard = true;

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Summary;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,21 @@ class TallyTest {
     report(far, true);
 
     assertThat(isSummarisedWithoutFar(1, true)).isTrue();
+  }
+
+  @Test
+  void aCrowdThatIsRefusedItsLeasesIsStillSummarised() {
+    List<Report> whole = new ArrayList<>();
+    List<Tally.Seat> crowd =
+        IntStream.range(3, 103).mapToObj(name -> tally.seat(name, 1, whole::add)).toList();
+    for (int round = 0; round < 10; round++) {
+      whole.clear();
+      position++;
+      crowd.forEach(seat -> report(seat, true));
+      pass(100);
+    }
+
+    assertThat(whole).isEmpty();
   }
 
   /** Says whether the near host's report of a new revoke is passed on at once. */

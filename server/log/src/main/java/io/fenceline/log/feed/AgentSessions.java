@@ -197,9 +197,7 @@ public final class AgentSessions {
     }
     for (Session session : fed) {
       if (session.handedTo != null && session.link instanceof ChildLink child) {
-        if (child.writable()) {
-          child.feeder.sendLease(child, shared, incarnation, request, table.getVersion());
-        }
+        child.feeder.sendLease(child, shared, incarnation, request, table.getVersion());
         continue;
       }
       Lease.Builder lease = shared.toBuilder().setIncarnation(incarnation).setRequest(request);
@@ -226,7 +224,8 @@ public final class AgentSessions {
       boolean quiet = session.subscriber == null && !link.isFeeder();
       long intervalNanos = AgentLinkTimings.heartbeatNanos(quiet && session.toldQuiet);
       boolean due = changed || session.isHeartbeatDue(intervalNanos, nowNanos);
-      if (due && !link.writable()) {
+      // On a feeder's link they take little room, and without them all its hosts would start over.
+      if (due && !link.writable() && !link.isFeeder() && !(link instanceof ChildLink)) {
         heartbeats.add(session);
       } else if (due) {
         session.announcedNanos = nowNanos;

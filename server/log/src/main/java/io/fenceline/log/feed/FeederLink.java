@@ -21,6 +21,7 @@ import io.netty.util.collection.IntObjectMap;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -41,11 +42,16 @@ final class FeederLink {
   private static final byte[] CLOSE = {};
   private static final ToAgent VISIT = ToAgent.newBuilder().setRenewCredential(true).build();
 
+  private record ChildLease(Lease shared, int incarnation, long request, long roster) {}
+
   private final AgentConnection connection;
   private final AgentSessions sessions;
   private final IntObjectMap<ChildLink> children = new IntObjectHashMap<>();
   private final List<ChildLink> closing = new ArrayList<>();
   private final KeptFrames kept = new KeptFrames();
+
+  /** Each child's latest lease, while the connection has had no room for it. */
+  private final Map<ChildLink, ChildLease> owed = new LinkedHashMap<>();
 
   // Frames are told apart by identity, since whoever sends one to many children encodes it once.
   private final Map<byte[], Long> keptNames = new WeakHashMap<>();
@@ -210,13 +216,22 @@ final class FeederLink {
 
   /** Sends a lease whose other fields are those of {@code shared}. */
   void sendLease(ChildLink child, Lease shared, int incarnation, long request, long roster) {
+    ChildLease lease = new ChildLease(shared, incarnation, request, roster);
+    if (connection.writable()) {
+      addLease(child, lease);
+    } else {
+      owed.put(child, lease);
+    }
+  }
+
+  private void addLease(ChildLink child, ChildLease lease) {
     Leases.Builder columns = leases;
-    if (columns == null || !columns.getShared().equals(shared)) {
-      columns = message.addLeasesBuilder().setShared(shared);
+    if (columns == null || !columns.getShared().equals(lease.shared)) {
+      columns = message.addLeasesBuilder().setShared(lease.shared);
       leases = columns;
     }
-    columns.addChildren(child.number).addIncarnations(incarnation);
-    columns.addRequests(request).addRosterVersions(roster);
+    columns.addChildren(child.number).addIncarnations(lease.incarnation);
+    columns.addRequests(lease.request).addRosterVersions(lease.roster);
   }
 
   void expectAnswer(ChildLink child) {
@@ -237,6 +252,11 @@ final class FeederLink {
   void flush() {
     while (!closing.isEmpty()) {
       sessions.closed(closing.removeLast());
+    }
+    // Feeds take whatever room a full connection gets, so a lease must go with one or never.
+    if (!owed.isEmpty() && (message.getChildrenCount() > 0 || connection.writable())) {
+      owed.forEach(this::addLease);
+      owed.clear();
     }
     sendMessage();
   }

@@ -55,6 +55,12 @@ public final class Knocks {
 
   /** Runs the action on that loop if the node says yes. Close the result to give up the place. */
   public static Channel send(EventLoop loop, InetSocketAddress node, Runnable ifWelcome) {
+    return send(loop, node, () -> {}, ifWelcome);
+  }
+
+  /** The same, with an action for when the node's machine has accepted the connection. */
+  public static Channel send(
+      EventLoop loop, InetSocketAddress node, Runnable ifReached, Runnable ifWelcome) {
     return AgentLink.client(loop)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(
@@ -63,6 +69,7 @@ public final class Knocks {
               public void channelActive(ChannelHandlerContext context) {
                 context.writeAndFlush(knock());
                 closeLater(context);
+                ifReached.run();
               }
 
               @Override

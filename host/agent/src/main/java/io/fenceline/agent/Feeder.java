@@ -84,6 +84,7 @@ public final class Feeder implements AutoCloseable {
               : "a feeder needs a feeder's credential, not " + credential);
     }
     links = new Links(List.of(), 0, logs, new CredentialKeeper(credential), loop, new FromLog());
+    links.hurryBack();
     long generation = Hashing.murmur3_128().hashString(credential.name(), UTF_8).asLong();
     core = new FeederCore(links, logs.size(), generation, site, Clock.system());
     ChannelFuture bound =

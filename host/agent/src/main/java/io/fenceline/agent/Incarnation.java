@@ -88,7 +88,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
         if (core.isDrained()) {
           links.close();
         } else {
-          links.setNeedsLogNode(core.needsLogNode(), core.isFar());
+          links.setNeedsLogNode(core.needsLogNode(), core.couldUseLogNode());
           links.tend();
         }
       }

@@ -69,6 +69,10 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private final Redial redial;
   private final @Nullable Link[] links;
   private final @Nullable Channel[] knocks;
+
+  /** Where each link last led. A probe is too frequent to look a name up. */
+  private final @Nullable InetSocketAddress[] lastAddresses;
+
   private final int feeders;
   private Set<String> agreedWithdrawn = Set.of();
   private String lastFailure = "";
@@ -92,6 +96,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     this.loop = loop;
     links = new Link[addresses.size()];
     knocks = new Channel[addresses.size()];
+    lastAddresses = new InetSocketAddress[addresses.size()];
     redial =
         new Redial(
             addresses.size(), feeders.size(), fleetFeeders, this, RandomGenerator.getDefault());
@@ -107,8 +112,13 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   }
 
   /** See {@link Redial#setFeedersFallShort}. */
-  void setNeedsLogNode(boolean now, boolean far) {
-    redial.setFeedersFallShort(now, far);
+  void setNeedsLogNode(boolean now, boolean sometime) {
+    redial.setFeedersFallShort(now, sometime);
+  }
+
+  /** See {@link Redial#hurryBack}. */
+  void hurryBack() {
+    redial.hurryBack();
   }
 
   private List<Link> open() {
@@ -146,10 +156,27 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     if (earlier != null && earlier.isOpen()) {
       return;
     }
+    knock(node, addresses.get(node));
+  }
+
+  @Override
+  public void probe(int node) {
+    InetSocketAddress known = lastAddresses[node];
+    if (known != null) {
+      knock(node, known);
+    }
+  }
+
+  private void knock(int node, InetSocketAddress address) {
     knocks[node] =
         Knocks.send(
             loop,
-            addresses.get(node),
+            address,
+            () -> {
+              if (!closed) {
+                redial.reached(node, System.nanoTime());
+              }
+            },
             () -> {
               if (!closed) {
                 redial.welcomed(node, System.nanoTime());
@@ -248,6 +275,11 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       greeted = true;
+      if (node < feeders) {
+        // It takes milliseconds to make, which a lease cannot spare once the feeders have failed.
+        var _ = renewal.used().toNodes().get();
+      }
+      lastAddresses[node] = (InetSocketAddress) context.channel().remoteAddress();
       context.pipeline().addFirst(new ByteWatch());
       var _ = context.writeAndFlush(listener.hello());
     }

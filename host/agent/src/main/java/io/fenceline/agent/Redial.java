@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.AgentLinkTimings;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
  * cause the next election. So while any of its feeders answers, it dials the log at random times,
  * which are further apart in a larger fleet. Meanwhile it knocks at the nodes, and at once dials
  * one that has a leader and room for it.
+ *
+ * <p>Late leases too may be the log's fault, and then reach the whole fleet at once. So only a host
+ * whose feeders have stopped serving knocks at once. The others take their turns.
  */
 final class Redial {
   private static final long MILLIS = 1_000_000;
@@ -54,10 +58,30 @@ final class Redial {
    */
   private static final int LOG_ATTEMPTS_FIRST = 2;
 
+  /** A parent, and a spare. */
+  private static final int FALLBACK_LINKS = 2;
+
   /** Two heartbeats, and some slack. */
   private static final long FEEDER_STALLED_NANOS = 600 * MILLIS;
 
   private static final long KNOCK_GAP_NANOS = 200 * MILLIS;
+
+  /** With a hundred hosts to a feeder, 2,000 a second knock if all their leases are late. */
+  private static final long LATE_SPREAD_PER_FEEDER_NANOS = 50 * MILLIS;
+
+  /** And 200 a second if they are in no hurry. */
+  private static final long SOMETIME_SPREAD_PER_FEEDER_NANOS = 500 * MILLIS;
+
+  /** A host that has gone unserved for a whole lease has nothing to lose by waiting. */
+  private static final long OUTAGE_NANOS = LeaseTerms.DEFAULT.leaseNanos();
+
+  /** After an outage, feeders are back this soon after the log is. */
+  private static final long FEEDERS_RETURN_NANOS = 500 * MILLIS;
+
+  /** Only a node that is nearer than this can be found by a probe. */
+  private static final long PROBE_GAP_NANOS = 80 * MILLIS;
+
+  private static final int NONE = -1;
 
   /** One node lets in the hosts of so many feeders within a second, so they need not queue. */
   private static final int FEEDERS_OF_A_SMALL_FLEET = 5;
@@ -71,13 +95,35 @@ final class Redial {
   interface Dialler {
     void dial(int node);
 
-    /** Queues at the node, unless it does already. May lead to {@link #welcomed} later. */
+    /**
+     * Queues at the node, unless it does already. May lead to {@link #reached} and then {@link
+     * #welcomed} later.
+     */
     void knock(int node);
+
+    /** The same, at the address where the node was last found, if it ever was. */
+    void probe(int node);
 
     /** Leaves every queue. */
     void stopKnocking();
 
     void hangUp(int node);
+  }
+
+  /** A reason to dial the log, which counts once it has lasted for this host's own wait. */
+  private static final class Wish {
+    private final long waitNanos;
+    private long sinceNanos;
+    boolean isHeld;
+
+    Wish(long waitNanos) {
+      this.waitNanos = waitNanos;
+    }
+
+    boolean isRipe(boolean afresh, long nowNanos) {
+      sinceNanos = isHeld && !afresh ? sinceNanos : nowNanos;
+      return isHeld && nowNanos - sinceNanos >= waitNanos;
+    }
   }
 
   private enum Phase {
@@ -103,7 +149,25 @@ final class Redial {
   private final int feeders;
   private final long fallbackSpreadNanos;
   private final boolean smallFleet;
+  private final Wish forLateness;
+  private final Wish forSometime;
   private boolean feedersFallShort;
+  private boolean hurriesBack;
+
+  /**
+   * Whether the latest probes have reached no node so far, and whether those before them did not.
+   */
+  private boolean probesUnanswered;
+
+  private boolean wasCutOff;
+
+  /** Whether a knock has found the way to the log open since a feeder last served. */
+  private boolean logIsReachable;
+
+  /** The node that has welcomed it after an outage, and when. */
+  private int welcomedBy = NONE;
+
+  private long welcomedNanos;
   private long strandedNanos;
   private long stayNanos = FIRST_STAY_NANOS;
   private long fallbackAtNanos;
@@ -136,6 +200,9 @@ final class Redial {
     searching = new boolean[nodes];
     Arrays.fill(phases, Phase.IDLE);
     turn = random.nextInt(nodes);
+    double place = smallFleet ? 0 : fleetFeeders * random.nextDouble();
+    forLateness = new Wish((long) (place * LATE_SPREAD_PER_FEEDER_NANOS));
+    forSometime = new Wish((long) (place * SOMETIME_SPREAD_PER_FEEDER_NANOS));
   }
 
   /** Some bytes have arrived, such as part of a handshake or of a long message. */
@@ -168,10 +235,49 @@ final class Redial {
   /**
    * Heartbeats do not show that leases come through a feeder in time, so the agent says that.
    *
-   * @param far a link to the log must be ready beforehand, which only a small fleet can afford
+   * @param sometime a link to the log would be of use, but no lease depends on it yet
    */
-  void setFeedersFallShort(boolean now, boolean far) {
-    feedersFallShort = now || (far && smallFleet);
+  void setFeedersFallShort(boolean now, boolean sometime) {
+    forLateness.isHeld = now;
+    forSometime.isHeld = sometime;
+  }
+
+  /**
+   * For a feeder, whose hosts all wait for it, and of which there are few. While it has no link it
+   * probes every node, and so dials the nearest one as soon as a cut-off ends.
+   */
+  void hurryBack() {
+    hurriesBack = true;
+  }
+
+  /** A node's machine has accepted a knock or a probe. */
+  void reached(int node, long nowNanos) {
+    logIsReachable = true;
+    probesUnanswered = false;
+    if (wasCutOff && !hasAnswer()) {
+      // An attempt from before this moment waits for TCP's next retry.
+      enter(node, nowNanos);
+    }
+    wasCutOff = false;
+  }
+
+  private void probeIfCutOff(long nowNanos) {
+    if (hasAnswer()) {
+      probesUnanswered = false;
+      wasCutOff = false;
+      stopKnocking();
+    } else if (!knocking || nowNanos - knockedNanos >= PROBE_GAP_NANOS) {
+      stopKnocking();
+      wasCutOff = probesUnanswered;
+      probesUnanswered = true;
+      knocking = true;
+      knockedNanos = nowNanos;
+      IntStream.range(0, phases.length).forEach(dialler::probe);
+    }
+  }
+
+  private boolean hasAnswer() {
+    return any(Phase.UP) || any(Phase.ANSWERING);
   }
 
   /** An attempt that ends by itself was refused: the network is there, and that node is not. */
@@ -187,14 +293,30 @@ final class Redial {
 
   /** A log node has answered a knock. */
   void welcomed(int node, long nowNanos) {
-    if (needsLogNode(nowNanos) && isDue(node, nowNanos)) {
-      unservedNanos = nowNanos;
-      stopKnocking();
-      postponeFallback(nowNanos);
-      hangUp(node);
-      probes[node] = false;
-      dial(node, Phase.LONG_DIAL, nowNanos);
+    if (!needsLogNode(nowNanos) || !isDue(node, nowNanos)) {
+      return;
     }
+    if (nowNanos - fedNanos > OUTAGE_NANOS && anyFeederLacksTheLog()) {
+      stopKnocking();
+      welcomedBy = node;
+      welcomedNanos = nowNanos;
+    } else {
+      enter(node, nowNanos);
+    }
+  }
+
+  private void enter(int node, long nowNanos) {
+    unservedNanos = nowNanos;
+    welcomedBy = NONE;
+    stopKnocking();
+    postponeFallback(nowNanos);
+    hangUp(node);
+    probes[node] = false;
+    dial(node, Phase.LONG_DIAL, nowNanos);
+  }
+
+  private boolean anyFeederLacksTheLog() {
+    return IntStream.range(0, feeders).anyMatch(node -> phases[node] == Phase.UP && noQuorum[node]);
   }
 
   private void knockIfUnserved(boolean afresh, long nowNanos) {
@@ -205,10 +327,16 @@ final class Redial {
     for (int feeder = 0; feeder < feeders; feeder++) {
       if (phases[feeder] == Phase.UP && !noQuorum[feeder] && sinceNanos[feeder] - fedNanos > 0) {
         fedNanos = sinceNanos[feeder];
+        logIsReachable = false;
       }
     }
     if (!needsLogNode(nowNanos)) {
+      welcomedBy = NONE;
       stopKnocking();
+    } else if (welcomedBy != NONE) {
+      if (nowNanos - welcomedNanos >= FEEDERS_RETURN_NANOS) {
+        enter(welcomedBy, nowNanos);
+      }
     } else if (nowNanos - knockedNanos >= KNOCK_GAP_NANOS) {
       int node = feeders + Math.floorMod(turn + knocks++, phases.length - feeders);
       // A knock costs two round trips, which a far host's lease cannot spare.
@@ -226,7 +354,7 @@ final class Redial {
   private boolean areFeedersStalled(long nowNanos) {
     return nowNanos - fedNanos > FEEDER_STALLED_NANOS
         && IntStream.range(0, feeders).anyMatch(node -> phases[node] == Phase.UP)
-        && IntStream.range(0, feeders).noneMatch(node -> phases[node] == Phase.UP && noQuorum[node])
+        && !anyFeederLacksTheLog()
         && IntStream.range(feeders, phases.length).allMatch(node -> phases[node] == Phase.IDLE);
   }
 
@@ -283,12 +411,16 @@ final class Redial {
       Arrays.fill(sinceNanos, nowNanos);
     }
     tendedNanos = nowNanos;
+    boolean isLate = forLateness.isRipe(!started, nowNanos);
+    feedersFallShort = forSometime.isRipe(!started, nowNanos) || isLate;
     visiting &= nowNanos - visitedNanos < VISIT_NANOS;
-    unservedNanos = started && isServedBy(feeders) && !feedersFallShort ? unservedNanos : nowNanos;
+    boolean wishes = forLateness.isHeld || forSometime.isHeld;
+    unservedNanos = started && isServedBy(feeders) && !wishes ? unservedNanos : nowNanos;
     if (!started || isServedBy(feeders)) {
       postponeFallback(nowNanos);
     }
-    long silenceNanos = isServed() ? SERVED_HANG_UP_NANOS : AgentLinkTimings.HANG_UP_NANOS;
+    long silenceNanos =
+        isServed() || isQueuing(nowNanos) ? SERVED_HANG_UP_NANOS : AgentLinkTimings.HANG_UP_NANOS;
     for (int node = 0; node < phases.length; node++) {
       if (!isWanted(node) && nowNanos - unservedNanos > VISIT_NANOS && phases[node] != Phase.IDLE) {
         hangUp(node);
@@ -301,7 +433,11 @@ final class Redial {
     if (phases.length - feeders < 3) {
       leaveIfStranded(nowNanos);
     }
-    knockIfUnserved(!started || paused, nowNanos);
+    if (hurriesBack) {
+      probeIfCutOff(nowNanos);
+    } else {
+      knockIfUnserved(!started || paused, nowNanos);
+    }
     started = true;
     boolean early = failedEarly;
     failedEarly = false;
@@ -313,6 +449,17 @@ final class Redial {
     } else if (early && !calm) {
       dialNext(nowNanos, false);
     }
+  }
+
+  /**
+   * Whether its feeders have stopped while the way to the log is open. It is then not cut off, and
+   * starting afresh would only have the whole fleet pass the nodes' queues by.
+   */
+  private boolean isQueuing(long nowNanos) {
+    return feeders > 0
+        && logIsReachable
+        && nowNanos - fedNanos < LONG_TIMEOUT_NANOS
+        && IntStream.range(feeders, phases.length).noneMatch(node -> phases[node] == Phase.UP);
   }
 
   private void dialNext(long nowNanos, boolean inTurn) {
@@ -342,7 +489,18 @@ final class Redial {
   }
 
   private boolean mayDial(int node, long nowNanos) {
-    return isWanted(node) && isDue(node, nowNanos) && !mustWaitForFeeders(node, nowNanos);
+    return isWanted(node)
+        && isDue(node, nowNanos)
+        && !mustWaitForFeeders(node, nowNanos)
+        && !hasEnoughLogNodes(node);
+  }
+
+  /** Further links would cost handshakes just when the log has to feed the fleet by itself. */
+  private boolean hasEnoughLogNodes(int node) {
+    return feeders > 0
+        && node >= feeders
+        && !visiting
+        && IntStream.range(feeders, phases.length).filter(this::serves).count() >= FALLBACK_LINKS;
   }
 
   /** A feeder that answers and does not serve means that the log is in trouble. */

@@ -2,6 +2,8 @@ package io.fenceline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +29,8 @@ class RedialTest {
     long handshakeMillis = 10;
     boolean cutOff;
     boolean logHasRoom;
+    final List<Integer> reachedAt = new ArrayList<>();
+    int knocks;
     int knockedAt = -1;
     int deadBelow;
     int withoutMajority = -1;
@@ -51,6 +55,8 @@ class RedialTest {
     void run(long millis) {
       for (long end = nowMillis + millis; nowMillis < end; nowMillis += 50) {
         redial.tend(nowMillis * MILLIS);
+        reachedAt.forEach(node -> redial.reached(node, nowMillis * MILLIS));
+        reachedAt.clear();
         if (knockedAt >= 0 && logHasRoom) {
           redial.welcomed(knockedAt, nowMillis * MILLIS);
         }
@@ -82,6 +88,15 @@ class RedialTest {
     @Override
     public void knock(int node) {
       knockedAt = node;
+      knocks++;
+      probe(node);
+    }
+
+    @Override
+    public void probe(int node) {
+      if (!cutOff && node >= deadBelow) {
+        reachedAt.add(node);
+      }
     }
 
     @Override
@@ -243,7 +258,7 @@ class RedialTest {
     network.logHasRoom = true;
 
     network.redial.setFeedersFallShort(true, false);
-    network.run(100);
+    network.run(2_100);
     assertThat(network.up()).isEqualTo(FEEDERS + 1);
     network.run(30_000);
     assertThat(network.up()).isEqualTo(FEEDERS + 1);
@@ -255,13 +270,112 @@ class RedialTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,1", "40,0"})
-  void aFarHostKeepsALinkToTheLogReadyUnlessItsFleetIsLarge(int fleetFeeders, int links) {
+  @ValueSource(ints = {3, 40})
+  void aFarHostKeepsALinkToTheLogReady(int fleetFeeders) {
     Network network = new Network(FEEDERS + 3, fleetFeeders, 1);
     network.logHasRoom = true;
     network.redial.setFeedersFallShort(false, true);
     network.run(30_000);
-    assertThat(network.up()).isEqualTo(FEEDERS + links);
+    assertThat(network.up()).isEqualTo(FEEDERS + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,2400", "false,260"})
+  void tenThousandHostsWhoseLeasesAreAllSlowTakeTurnsAtTheLog(boolean late, int mostPerSecond) {
+    Multiset<Long> dialsInSecond = HashMultiset.create();
+    for (int seed = 0; seed < 10_000; seed++) {
+      Network network = new Network(FEEDERS + 5, 100, seed);
+      network.run(1_000);
+      network.dialsAtMillis.clear();
+      network.logHasRoom = true;
+      network.redial.setFeedersFallShort(late, !late);
+      network.run(6_000);
+      network.dialsAtMillis.forEach(millis -> dialsInSecond.add(millis / 1_000));
+      assertThat(network.knocks).isLessThanOrEqualTo(1);
+    }
+    assertThat(dialsInSecond.entrySet())
+        .isNotEmpty()
+        .allMatch(second -> second.getCount() <= mostPerSecond);
+  }
+
+  @Test
+  void aHostOfTwoThousandHasItsLinkInTimeIfItsLeasesAreLate() {
+    for (int seed = 0; seed < 2_000; seed++) {
+      Network network = new Network(FEEDERS + 5, 24, seed);
+      network.run(1_000);
+      network.logHasRoom = true;
+      network.redial.setFeedersFallShort(true, false);
+      network.run(1_350);
+      assertThat(network.up()).as("seed %d", seed).isEqualTo(FEEDERS + 1);
+    }
+  }
+
+  @Test
+  void aHostWhoseFeedersHaveStalledKeepsItsPlaceInTheQueue() {
+    for (int seed = 0; seed < 100; seed++) {
+      Network network = new Network(FEEDERS + 5, 100, seed);
+      network.run(10_000);
+      network.dialsAtMillis.clear();
+      Arrays.fill(network.answersAtMillis, Long.MAX_VALUE);
+
+      network.run(3_000);
+
+      assertThat(network.dialsAtMillis).as("seed %d", seed).hasSizeLessThanOrEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterAnOutageAHostDialsTheLogOnlyIfItsFeedersStayAway(boolean theyReturn) {
+    Network network = new Network(FEEDERS + 5, 1_000, 1);
+    network.run(1_000);
+    IntStream.range(0, FEEDERS).forEach(node -> network.redial.toldInTouch(node, false));
+    network.run(5_000);
+    network.dialsAtMillis.clear();
+
+    network.logHasRoom = true;
+    network.run(400);
+    IntStream.range(0, FEEDERS).forEach(node -> network.redial.toldInTouch(node, theyReturn));
+    network.run(500);
+
+    assertThat(network.dialsAtMillis).hasSize(theyReturn ? 0 : 1);
+  }
+
+  @Test
+  void aHostWithoutItsFeedersKeepsOnlyTwoLinksToTheLog() {
+    Network network = new Network(FEEDERS + 5, 24, 1);
+    network.run(10_000);
+    network.deadBelow = FEEDERS;
+    IntStream.range(0, FEEDERS).forEach(network::hangUp);
+
+    network.run(30_000);
+
+    assertThat(network.up()).isEqualTo(2);
+  }
+
+  @Test
+  void aFeederIsBackOnTheFirstNodeThatItReachesRightAfterACutOff() {
+    for (int seed = 0; seed < 1_000; seed++) {
+      Network network = new Network(5, seed);
+      network.redial.hurryBack();
+      network.run(1_000);
+      network.cutOff();
+      network.run(20_000 + seed % 10 * 50);
+      network.cutOff = false;
+
+      network.run(150);
+
+      assertThat(network.answersAtMillis[0]).as("seed %d", seed).isLessThan(network.nowMillis);
+    }
+  }
+
+  @Test
+  void aFeedersProbesDoNotCutASlowHandshakeShort() {
+    Network network = new Network(5, 1);
+    network.redial.hurryBack();
+    network.handshakeMillis = 3_000;
+    network.run(3_200);
+    assertThat(network.up()).isPositive();
   }
 
   @Test

@@ -48,6 +48,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -144,11 +145,17 @@ final class AgentServer implements AutoCloseable {
   }
 
   private void answerKnocks(Knocks knocks, BooleanSupplier canServe) {
+    // The core's loop has to feed whoever is let in, so each batch waits for a turn of that loop.
+    AtomicBoolean coreKeepsUp = new AtomicBoolean(true);
     Runnable welcome =
         () -> {
-          int room = canServe.getAsBoolean() ? WELCOMES_PER_THREAD * threadCount : 0;
-          while (room > 0 && knocks.welcomeNext()) {
-            room--;
+          if (coreKeepsUp.get() && canServe.getAsBoolean() && knocks.welcomeNext()) {
+            int room = WELCOMES_PER_THREAD * threadCount - 1;
+            while (room > 0 && knocks.welcomeNext()) {
+              room--;
+            }
+            coreKeepsUp.set(false);
+            listener.onCore(_ -> coreKeepsUp.set(true));
           }
         };
     var _ =

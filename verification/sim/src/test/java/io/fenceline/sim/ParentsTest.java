@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,87 @@ class ParentsTest {
     assertThat(leftMillis).hasSize(150).allMatch(left -> left > 0);
   }
 
+  /** They cannot reach the log, so their leases have to share their feeders' full links. */
+  @ParameterizedTest
+  @ValueSource(longs = {550, 700})
+  void hostsBehindFarFeedersKeepTheirLeasesInAStorm(long eachWayMillis) {
+    Fleet fleet = new Fleet(1, 12, 3);
+    Set<Machine> log = Set.copyOf(fleet.world.logMachines());
+    Set<Machine> hosts = fleet.world.hosts.stream().map(host -> host.machine).collect(toSet());
+    Set<Machine> feeders = fleet.feederMachines();
+    fleet.world.network.disturb(between(log, hosts), Network.CUT, 60 * SECONDS);
+    fleet.slowDown(between(log, feeders), eachWayMillis, 60 * SECONDS);
+    Set<Host> stopped = fleet.watchLeases(15);
+
+    fleet.storm(15);
+
+    assertThat(stopped).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {550, 1_000, 1_500, 2_000})
+  void hostsThatCanReachTheLogWorkOnHoweverSlowTheirFeedersGet(long eachWayMillis) {
+    Fleet fleet = new Fleet(1, 60, 6);
+    Set<Machine> log = Set.copyOf(fleet.world.logMachines());
+    fleet.slowDown(between(log, fleet.feederMachines()), eachWayMillis, 60 * SECONDS);
+    Set<Host> stopped = fleet.watchLeases(8);
+
+    fleet.storm(8);
+
+    assertThat(stopped).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,0,15", "15,35,160"})
+  void aSitesHostsLeaveANodeThatTrailsOneAfterAnother(int seconds, int fewest, int most) {
+    Fleet fleet = new Fleet(1, 120, 3, 3);
+    Machine lone = fleet.world.node("n3").machine;
+    Set<Machine> feeders = fleet.feederMachines();
+    fleet.storm(1);
+    fleet.rosters = 0;
+    fleet.slowDown((from, to) -> from.equals(lone) && feeders.contains(to), 600, seconds * SECONDS);
+    Set<Host> stopped = fleet.watchLeases(seconds + 2);
+
+    fleet.storm(seconds + 2);
+
+    assertThat(stopped).isEmpty();
+    assertThat(fleet.rosters).as("hosts that moved").isBetween(fewest, most);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_200, 1_500})
+  void noHostLeavesItsFeederWhileTheLogStandsStill(long stallMillis) {
+    Fleet fleet = new Fleet(1, 120, 6);
+    Set<Host> stopped = fleet.watchLeases(8);
+
+    fleet.world.consensus.slownessNanos = stallMillis * MILLIS;
+    fleet.time.pass(stallMillis * MILLIS);
+    fleet.world.consensus.slownessNanos = 0;
+    fleet.time.pass(6 * SECONDS);
+
+    assertThat(stopped).isEmpty();
+    assertThat(fleet.rosters).as("hosts that moved").isZero();
+  }
+
+  @Test
+  void hostsTurnToTheLogInTimeIfItStandsStillForWantOfTheirRequests() {
+    Fleet fleet = new Fleet(1, 120, 6);
+    Set<Machine> log = Set.copyOf(fleet.world.logMachines());
+    Set<Machine> feeders = fleet.feederMachines();
+    Set<Host> stopped = fleet.watchLeases(12);
+
+    fleet.world.network.disturb(
+        (from, to) -> feeders.contains(from) && log.contains(to), Network.CUT, 60 * SECONDS);
+    fleet.time.pass(12 * SECONDS);
+
+    assertThat(stopped).isEmpty();
+  }
+
+  private static BiPredicate<Machine, Machine> between(Set<Machine> some, Set<Machine> others) {
+    return (from, to) ->
+        some.contains(from) ? others.contains(to) : others.contains(from) && some.contains(to);
+  }
+
   @Test
   void aHostThatTrailsByMoreThanALeaseIsFencedAndThenDelaysNoReceipt() {
     Fleet fleet = new Fleet(1, 4, 0);
@@ -161,11 +243,17 @@ class ParentsTest {
     private int patients;
 
     Fleet(long seed, int hosts, int feeders) {
+      this(seed, hosts, feeders, 0);
+    }
+
+    Fleet(long seed, int hosts, int feedersOfASite, int sites) {
+      int feeders = feedersOfASite * Math.max(1, sites);
       time = new Timeline(seed, null);
       world =
           new World(
               time,
-              new World.Shape(5, hosts, 1, LeaseTerms.DEFAULT, 1 << 16, 60 * SECONDS, feeders));
+              new World.Shape(
+                  5, hosts, 1, LeaseTerms.DEFAULT, 1 << 16, 60 * SECONDS, feeders, sites));
       world.network.slowestNanos = MILLIS;
       time.pass(8 * SECONDS);
       world.onSent = this::count;
@@ -177,6 +265,34 @@ class ParentsTest {
       }
       startsOver += message.hasStartOver() ? 1 : 0;
       rosters += message.hasRoster() ? 1 : 0;
+    }
+
+    Set<Machine> feederMachines() {
+      return world.feeders.stream().map(feeder -> feeder.machine).collect(toSet());
+    }
+
+    /** The delay grows over two seconds, so that no heartbeat is missed. */
+    void slowDown(BiPredicate<Machine, Machine> links, long delayMillis, long forNanos) {
+      for (int step = 0; step < 10; step++) {
+        long delayNanos = delayMillis * MILLIS * (step + 1) / 10;
+        long afterNanos = step * 200L * MILLIS;
+        time.after(
+            afterNanos, () -> world.network.disturb(links, delayNanos, forNanos - afterNanos));
+      }
+    }
+
+    /** The set comes to hold the hosts whose guards cannot work at some time in so many seconds. */
+    Set<Host> watchLeases(int seconds) {
+      Set<Host> stopped = new HashSet<>();
+      for (int i = 0; i < 20 * seconds; i++) {
+        time.after(
+            i * 50L * MILLIS,
+            () ->
+                world.hosts.stream()
+                    .filter(host -> !host.living().stream().allMatch(Worker::leased))
+                    .forEach(stopped::add));
+      }
+      return stopped;
     }
 
     Node follower() {

@@ -80,6 +80,10 @@ public final class AgentCore {
   private long subscribedNanos = LONG_AGO;
   private long avoidAtNanos = LONG_AGO;
   private long catchUpTo;
+
+  /** A lease that is running out cannot wait for the catch-up, so one request goes beside that. */
+  private boolean asksAhead;
+
   private long sealedThrough;
 
   private String linkTrouble = "";
@@ -398,7 +402,7 @@ public final class AgentCore {
   private void chooseParents(long now) {
     int primary = nodes.primary();
     int backup = nodes.backup();
-    nodes.setPressed(isPressed(now));
+    nodes.setLease(isPressed(now), lease.leftNanos(now));
     if (nodes.choose(now, Math.min(primaryPosition, table.position()))) {
       unsubscribe(primary);
       subscribe(now);
@@ -413,7 +417,7 @@ public final class AgentCore {
   }
 
   private boolean isPressed(long now) {
-    return leaving == null && lease.isLate(now);
+    return leaving == null && lease.isLate(nodes.excuseNanos(now), now);
   }
 
   /** Whether it wants a link to a log node, although a feeder may still send heartbeats. */
@@ -422,9 +426,13 @@ public final class AgentCore {
     return isPressed(now) || nodes.outrunsFeeders(now);
   }
 
-  /** Whether it is too far from the log to open a link within what a failure leaves of a lease. */
-  public boolean isFar() {
-    return lease.comesFromAfar();
+  /**
+   * Whether it wants such a link, but in no hurry: it is too far from the log to open one within
+   * what a failure leaves of a lease, or has no lease left to save.
+   */
+  public boolean couldUseLogNode() {
+    long now = clock.bootNanos();
+    return lease.comesFromAfar() || (lease.isDenied(now) && nodes.hearsPrimary(now));
   }
 
   /** Two feeders that have the same log node would stall together. */
@@ -460,6 +468,7 @@ public final class AgentCore {
     subscribedNanos = now;
     primaryPosition = table.position();
     catchUpTo = nodes.primaryState().getPosition();
+    asksAhead = table.position() < catchUpTo && lease.leftNanos(now) > 0;
     send(subscription(false));
   }
 
@@ -481,14 +490,23 @@ public final class AgentCore {
     }
     if (isTimeToRenew(now)) {
       nodes.asked(now);
-      Renew.Builder request = lease.request(now, table.position(), table.digest());
-      guards.addKills(request.setTrouble(trouble(now)), now);
-      send(FromAgent.newBuilder().setRenew(request));
+      ask(now);
+    } else if (asksAhead) {
+      // It may be turned down, which is no fault of the parent's.
+      ask(now);
+      lease.renewSoon();
     }
     if (now >= amendAtNanos) {
       amend(now);
     }
     return mayAsk(now) ? lease.renewAtNanos() : Times.NEVER;
+  }
+
+  private void ask(long now) {
+    asksAhead = false;
+    Renew.Builder request = lease.request(now, table.position(), table.digest());
+    guards.addKills(request.setTrouble(trouble(now)), now);
+    send(FromAgent.newBuilder().setRenew(request));
   }
 
   private boolean isTimeToRenew(long now) {

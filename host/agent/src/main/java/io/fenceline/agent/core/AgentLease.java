@@ -68,8 +68,8 @@ final class AgentLease {
   }
 
   /** Whether it still runs, but has gone unrenewed for longer than a healthy path needs. */
-  boolean isLate(long nowNanos) {
-    return nowNanos - askedNanos > LATE_NANOS && leftNanos(nowNanos) > 0;
+  boolean isLate(long excuseNanos, long nowNanos) {
+    return nowNanos - askedNanos > LATE_NANOS + excuseNanos && leftNanos(nowNanos) > 0;
   }
 
   /** Whether a lease that took so long to come leaves enough of itself to work under. */
@@ -129,7 +129,7 @@ final class AgentLease {
           clockCheck.sample(
               lease.getClockId(), request.askedNanos(), lease.getClockNanos(), nowNanos);
         }
-        unanswered = 0;
+        unanswered = nowNanos - request.askedNanos() < terms.leaseNanos() ? 0 : unanswered;
         slowInARow =
             nowNanos - request.askedNanos() > FAR_NANOS ? Math.min(slowInARow + 1, FAR_AFTER) : 0;
         needsHolds |= lease.getNeedsHolds();

@@ -20,6 +20,31 @@ final class Nodes {
   static final int NONE = -1;
 
   private static final long LAG_NANOS = 300 * MILLIS;
+
+  /**
+   * A node that trails does so for all the hosts and feeders of its site, and most often catches up
+   * within seconds. Backups serve the receipts meanwhile. So where there are feeders, each waits
+   * for its own share of this time before it leaves, unless the lag endangers leases.
+   */
+  private static final long TRAILING_NANOS = 5_000 * MILLIS;
+
+  private static final long GRAVE_LAG_NANOS = 1_000 * MILLIS;
+
+  /** A guard needs 1.1 s of a lease to begin an effect, and a move may take half a second. */
+  private static final long GRAVE_LEASE_LEFT_NANOS = 2_100 * MILLIS;
+
+  /** Even the moves that cannot wait are spread over this long. */
+  private static final long GRAVE_SPREAD_NANOS = 300 * MILLIS;
+
+  /** Two heartbeats. A log whose hosts ask for leases applies an entry in less time. */
+  private static final long STILL_NANOS = 350 * MILLIS;
+
+  /**
+   * While the log stands still, no other path would bring a lease. But it also stands still if no
+   * request reaches it, so feeders are excused only for this much longer.
+   */
+  private static final long STILL_LOG_EXCUSE_NANOS = 550 * MILLIS;
+
   private static final long FIRST_TIMEOUT_NANOS = 1_000 * MILLIS;
   private static final long MAX_TIMEOUT_NANOS = 4_000 * MILLIS;
 
@@ -142,12 +167,20 @@ final class Nodes {
   private long newestTermNanos;
   private long target;
   private long targetSeenNanos;
+  private long trailingSinceNanos = NEVER;
+
+  /** When a parent last told of a new entry, and when the primary last said that there is none. */
+  private long advancedNanos = LONG_AGO;
+
+  private long stoodStillNanos = LONG_AGO;
   private long unansweredSinceNanos = NEVER;
   private int unansweredNodes;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
   /** Leases are late, so no time may be spent on trying feeders or waiting for them. */
   private boolean pressed;
+
+  private long leaseLeftNanos = NEVER;
 
   /** The first few may be feeders, in order of preference. The log's nodes are then a fallback. */
   Nodes(int count, int feeders, Stagger stagger) {
@@ -250,7 +283,19 @@ final class Nodes {
     if (state.getCluster() != furthest.getCluster()
         || state.getAppliedIndex() > furthest.getAppliedIndex()) {
       furthest = state;
+      advancedNanos = speaker.heardNanos;
+    } else if (node == primary()
+        && state.getInTouch()
+        && speaker.heardNanos - advancedNanos > STILL_NANOS) {
+      stoodStillNanos = speaker.heardNanos;
     }
+  }
+
+  /** How much later than usual a feeder's leases may be just now, through no fault of its own. */
+  long excuseNanos(long nowNanos) {
+    return expectsFeeder && nowNanos - stoodStillNanos < 2 * STILL_NANOS
+        ? STILL_LOG_EXCUSE_NANOS + stagger.within(GRAVE_SPREAD_NANOS)
+        : 0;
   }
 
   private void countTerms() {
@@ -263,7 +308,7 @@ final class Nodes {
   }
 
   private boolean isInAHurry(long nowNanos) {
-    return feedersJustDied(nowNanos) || (pressed && !feedersLackTheLog());
+    return feedersJustStopped(nowNanos) || (pressed && !feedersLackTheLog());
   }
 
   /** They then say so, and return as soon as the log does. */
@@ -273,9 +318,11 @@ final class Nodes {
   }
 
   /** Then there was no outage of the log for them to return from, and the lease is running out. */
-  private boolean feedersJustDied(long nowNanos) {
+  private boolean feedersJustStopped(long nowNanos) {
     List<Node> own = nodes.subList(0, feeders);
-    return own.stream().noneMatch(feeder -> feeder.introduced)
+    // A spare's heartbeats are too far apart to show that it has stopped.
+    return own.stream().noneMatch(feeder -> feeder.introduced && feeder.spokeLately(nowNanos))
+        && !hearsPrimary(nowNanos)
         && own.stream()
             .anyMatch(feeder ->
                 feeder.state.getInTouch() && nowNanos - feeder.heardNanos < JUST_DIED_NANOS);
@@ -328,8 +375,9 @@ final class Nodes {
     timeoutNanos = Math.clamp(tookNanos * 3 / 2, FIRST_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   }
 
-  void setPressed(boolean value) {
-    pressed = value;
+  void setLease(boolean isLate, long leftNanos) {
+    pressed = isLate;
+    leaseLeftNanos = leftNanos;
   }
 
   /** Whether it relies on a log node, and its feeders trail that. */
@@ -342,7 +390,7 @@ final class Nodes {
 
   /** Picks the primary; true if it is another one now. */
   boolean choose(long nowNanos, long position) {
-    return choose(nowNanos, position, LAG_NANOS, 0);
+    return choose(nowNanos, position, LAG_NANOS, expectsFeeder ? TRAILING_NANOS : 0, 0);
   }
 
   /** A feeder knows its node's position only from heartbeats, and one of those may be late. */
@@ -351,16 +399,20 @@ final class Nodes {
         nowNanos,
         primaryState().getPosition(),
         LAG_NANOS + AgentLinkTimings.silentAfterNanos(false),
+        TRAILING_NANOS,
         FEEDERS_RETURN_NANOS);
   }
 
-  private boolean choose(long nowNanos, long position, long lagNanos, long returnNanos) {
+  private boolean choose(
+      long nowNanos, long position, long lagNanos, long trailingNanos, long returnNanos) {
     excuseOwnPause(nowNanos);
     if (position >= target) {
+      trailingSinceNanos = nowNanos - targetSeenNanos > lagNanos ? trailingSinceNanos : NEVER;
       noteTarget(nowNanos);
     }
+    boolean lags = hasTrailedTooLong(nowNanos, lagNanos, trailingNanos);
     Node current = primary;
-    boolean failing = current == null || isFailing(current, nowNanos, position, lagNanos);
+    boolean failing = current == null || isFailing(current, nowNanos, position, lags);
     if (current != null && !failing && (loadingTable || !isMisplaced(current, nowNanos))) {
       return false;
     }
@@ -383,9 +435,24 @@ final class Nodes {
     backup = best.equals(backup) ? null : backup;
     chosenNanos = nowNanos;
     unansweredSinceNanos = NEVER;
+    trailingSinceNanos = NEVER;
     fed(nowNanos, false);
     noteTarget(nowNanos);
     return true;
+  }
+
+  private boolean hasTrailedTooLong(long nowNanos, long lagNanos, long trailingNanos) {
+    long behindNanos = nowNanos - targetSeenNanos;
+    // If the parent has had the target all along, the delay is the host's own, or a catch-up's.
+    if (behindNanos > lagNanos && primaryState().getPosition() < target) {
+      trailingSinceNanos = Math.min(trailingSinceNanos, nowNanos);
+    }
+    if (behindNanos <= lagNanos || trailingSinceNanos == NEVER) {
+      return false;
+    }
+    return nowNanos - trailingSinceNanos >= stagger.within(trailingNanos)
+        || leaseLeftNanos < GRAVE_LEASE_LEFT_NANOS - stagger.within(GRAVE_SPREAD_NANOS)
+        || behindNanos > GRAVE_LAG_NANOS + stagger.within(GRAVE_SPREAD_NANOS);
   }
 
   /** Picks the backup, if some node should be that; true if it is another one now. */
@@ -472,19 +539,18 @@ final class Nodes {
                 && nowNanos - node.changedNanos < BACK_OFF_NANOS));
   }
 
-  private boolean isFailing(Node node, long nowNanos, long position, long lagNanos) {
+  private boolean isFailing(Node node, long nowNanos, long position, boolean lags) {
     boolean stalled =
         nowNanos - Math.max(progressNanos, targetSeenNanos) > AgentLinkTimings.STALL_NANOS;
     if (loadingTable) {
       return nowNanos - progressNanos > AgentLinkTimings.STALL_NANOS;
     }
-    boolean lags = node.state.getPosition() < target && nowNanos - targetSeenNanos > lagNanos;
     return !node.speaks(nowNanos)
         || (node.state.getInTouch()
             ? hasMissedAnElection(node, nowNanos)
             : isLeftOut(node, nowNanos))
         || (position < target && (stalled || (lags && hasUntriedOther(nowNanos))))
-        || nowNanos - unansweredSinceNanos > timeoutNanos;
+        || nowNanos - unansweredSinceNanos > timeoutNanos + excuseNanos(nowNanos);
   }
 
   /** When all are slow, going to and fro among them would only add to their work. */

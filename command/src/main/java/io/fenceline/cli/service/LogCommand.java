@@ -1,7 +1,8 @@
 package io.fenceline.cli.service;
 
 import com.google.common.base.Throwables;
-import io.fenceline.api.LeaderRehearsal;
+import io.fenceline.agent.StandInFleet;
+import io.fenceline.api.Rehearsals;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.cli.common.BaseCommand;
@@ -43,7 +44,7 @@ public final class LogCommand extends BaseCommand {
               ShutdownHook.exitSoon(Exit.REFUSED);
               return null;
             });
-    LeaderRehearsal.scheduleFor(server, FreePorts::one);
+    Rehearsals.scheduleFor(server, FreePorts::one, StandInFleet::new);
     print(
         Map.of("node", config.name(), "api", config.apiListen()),
         () -> "Log node " + config.name() + " serves https://" + config.apiListen());

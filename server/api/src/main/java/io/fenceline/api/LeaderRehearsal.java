@@ -1,21 +1,16 @@
 package io.fenceline.api;
 
 import com.google.common.io.MoreFiles;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
-import io.fenceline.log.Service;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes a throwaway log in this JVM through elections and a leader's work.
@@ -24,15 +19,6 @@ import org.slf4j.LoggerFactory;
  * while every revoke waits. journal/ready-successor.md has the figures.
  */
 public final class LeaderRehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(LeaderRehearsal.class);
-
-  /** A node first has to start, and a short-lived one never needs this. */
-  private static final int AFTER_REVOKES = 2_000;
-
-  private static final Duration AT_THE_LATEST = Duration.ofMinutes(10);
-
-  private static final long LEAST_HEAP_BYTES = 2L << 30;
-
   /** A few hundred revokes link the code. Thousands also compile it, which takes seconds more. */
   private static final boolean CORES_TO_SPARE = Runtime.getRuntime().availableProcessors() >= 16;
 
@@ -40,53 +26,6 @@ public final class LeaderRehearsal {
   private static final int REVOKES_PER_ROUND = CORES_TO_SPARE ? 128 : 32;
 
   private LeaderRehearsal() {}
-
-  /** Rehearses once, in the background, when the node is in use and has not led by then. */
-  public static void scheduleFor(Server server, IntSupplier freePorts) {
-    if (isFrugal()) {
-      return;
-    }
-    Thread.ofPlatform()
-        .daemon()
-        .name("rehearsal")
-        .start(() -> {
-          try {
-            if (awaitUse(server)) {
-              LOG.info("rehearsing the lead on a throwaway log");
-              run(freePorts, false);
-              LOG.info("the rehearsal is over");
-            }
-          } catch (IOException | InterruptedException | RuntimeException e) {
-            LOG.warn(
-                "the rehearsal failed, so this node's first term may begin slowly: {}",
-                e.toString());
-          }
-        });
-  }
-
-  /** Whether the JVM has been told to save memory, or the optimising compiler's processor time. */
-  private static boolean isFrugal() {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    return Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES
-        || !jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
-  }
-
-  /** False if the node has come to lead instead. */
-  private static boolean awaitUse(Server server) throws InterruptedException {
-    Service node = server.service();
-    long startNanos = System.nanoTime();
-    long first = server.position();
-    while (!node.leads()) {
-      Thread.sleep(100);
-      if (!node.inTouch()) {
-        first = server.position();
-      } else if (server.position() - first >= AFTER_REVOKES
-          || System.nanoTime() - startNanos >= AT_THE_LATEST.toNanos()) {
-        return true;
-      }
-    }
-    return false;
-  }
 
   /** Its nodes listen on loopback, and have keys of their own. */
   public static void run(IntSupplier freePorts, boolean withRestart) throws IOException {

@@ -118,6 +118,11 @@ public final class Server implements AutoCloseable {
     return node.history().position();
   }
 
+  /** How many hosts its registry has. */
+  int hosts() {
+    return node.hosts();
+  }
+
   public Service service() {
     return node;
   }

@@ -104,7 +104,7 @@ final class Gauges {
         () -> status.getOldestConnectorsHoldMicros() / 1e6);
     gauge(meters, "time.in.doubt", () -> status.hasDoubtedTime() ? 1 : 0);
     gauge(meters, "components", () -> hosts().mapToInt(HostStatus::getComponents).sum());
-    gauge(meters, "hosts", () -> status.getHostsCount());
+    gauge(meters, "hosts", this::hostCount);
     gauge(meters, "hosts.expired", () -> count(HostStatus::getLeaseExpired));
     gauge(meters, "hosts.near.expiry", () -> count(this::nearExpiry));
     gauge(
@@ -125,6 +125,10 @@ final class Gauges {
         meters,
         "nodes.in.trouble",
         () -> status.getNodesList().stream().filter(n -> !n.getTrouble().isEmpty()).count());
+  }
+
+  int hostCount() {
+    return status.getHostsCount();
   }
 
   private boolean nearExpiry(HostStatus host) {

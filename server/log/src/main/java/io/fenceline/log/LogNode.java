@@ -200,6 +200,11 @@ public final class LogNode implements Service, AutoCloseable {
     return state.history();
   }
 
+  /** How many hosts the registry had up to a second ago. */
+  public int hosts() {
+    return gauges.hostCount();
+  }
+
   @Override
   public CompletableFuture<Answer> submit(Request request, Caller caller) {
     try {

@@ -1,7 +1,8 @@
 package io.fenceline.drill.log;
 
-import io.fenceline.api.LeaderRehearsal;
+import io.fenceline.agent.StandInFleet;
 import io.fenceline.api.Preloader;
+import io.fenceline.api.Rehearsals;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
@@ -31,7 +32,7 @@ public final class LogNodeMain {
     Runnable beforeSync = clock instanceof SkewFile skews ? skews::beforeSync : () -> {};
     Server server = Server.start(config, clock, beforeSync);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-    LeaderRehearsal.scheduleFor(server, FreePorts::one);
+    Rehearsals.scheduleFor(server, FreePorts::one, StandInFleet::new);
     server.stopped().join();
   }
 }

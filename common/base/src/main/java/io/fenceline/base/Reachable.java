@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -47,12 +48,13 @@ public final class Reachable {
   private Reachable() {}
 
   /**
-   * The first that accepts a connection, or else the first that it tried, so that the caller meets
-   * its fault. It blocks if there are several.
+   * The first that accepts a connection, or else the first of all, so that the caller meets its
+   * fault. It blocks if there are several.
    */
   public static InetSocketAddress among(InetAddress[] addresses, int port) throws IOException {
+    InetSocketAddress first = new InetSocketAddress(addresses[0], port);
     if (addresses.length == 1) {
-      return new InetSocketAddress(addresses[0], port);
+      return first;
     }
     List<InetAddress> order = Arrays.asList(addresses.clone());
     Name name = new Name(Set.copyOf(order), port);
@@ -65,7 +67,7 @@ public final class Reachable {
               : order.indexOf(last.address());
       Collections.rotate(order, -start);
     }
-    InetSocketAddress found = race(order.toArray(InetAddress[]::new), port);
+    InetSocketAddress found = race(order.toArray(InetAddress[]::new), port).orElse(first);
     if (ANSWERS.size() >= MOST_NAMES) {
       ANSWERS.clear();
     }
@@ -73,15 +75,15 @@ public final class Reachable {
     return found;
   }
 
-  private static InetSocketAddress race(InetAddress[] addresses, int port) throws IOException {
-    InetSocketAddress first = new InetSocketAddress(addresses[0], port);
+  private static Optional<InetSocketAddress> race(InetAddress[] addresses, int port)
+      throws IOException {
     List<SocketChannel> tried = new ArrayList<>();
     try (Selector selector = Selector.open()) {
       for (int i = 0; i < addresses.length; i++) {
         InetSocketAddress address = new InetSocketAddress(addresses[i], port);
         tried.add(SocketChannel.open());
         if (dial(tried.get(i), address, selector)) {
-          return address;
+          return Optional.of(address);
         }
         long millis = i == addresses.length - 1 ? PATIENCE_MILLIS : HEAD_START_MILLIS;
         long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
@@ -89,14 +91,14 @@ public final class Reachable {
           selector.select(millis);
           for (SelectionKey key : selector.selectedKeys()) {
             if (hasConnected((SocketChannel) key.channel())) {
-              return (InetSocketAddress) key.attachment();
+              return Optional.of((InetSocketAddress) key.attachment());
             }
           }
           selector.selectedKeys().clear();
           millis = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
         }
       }
-      return first;
+      return Optional.empty();
     } finally {
       for (SocketChannel channel : tried) {
         channel.close();

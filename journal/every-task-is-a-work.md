@@ -40,12 +40,26 @@ about Bob sets the stages off. Each text names the grants whose data it holds, s
 Seeds 2 and 3 ran 10,000 programs with 14,538 outputs, and none had a ticket too few or another patient's. That was before the last two fixes, after which only
 the 500 were run. A file's tickets are read from its permit, and not shown by a revoke. The programs have one effect's ticket for Ann, no virtual threads and no events.
 
-## What is left
-- An effect is trusted to name its data's tickets. Text from an earlier `guard.call` that is saved inside a later `guard.run` gets only the later one's. Refusing that would refuse every loop over patients.
-- [`join` on another work's task](bugs/shared-task-result-loses-its-tickets.md) passes no tickets.
-- A thread that a request starts may now read for that request, where 0.6.0 refused. If it serves others without `Work.begin`, they do not hear of those reads.
-  A reviewer, a model, called that a refusal turned into a leak. Such a read is now refused once the request has ended, so the mistake shows at once in
-  all but a long request. To refuse it always, as before, would have needed a new rule for the test's oracle, and there was no time for that.
+## The check of the test
+A second model read `ProgramsIT`, whose author had narrowed its rule against refusals twice. The rule did not require every use that the manual shows.
+
+- It required an output only in a program that had just one, and at most one source. It never required an insert or an update, a scheduled job's send or write, or any write
+  or cache's entry after two sources. Nothing checked that a program with no output finished, or that a refusal named a remedy.
+- The first narrowing was right for a row that had been read. But it counted the effect around a change as a second source too, which the manual does not.
+- The second was right for a stage that fails inside its host's transaction. But it excused the host for any failure of the other program.
+
+`ManualsUses` now follows each program by the manual's rules, up to the first step that may be refused. Every output before that must appear, a program with no such
+step must finish, and every refusal must name a remedy. There is also an output that states its tickets, since that is the remedy.
+
+The stricter rule found [two needless refusals](bugs/manuals-uses-were-refused.md), and the new steps found [a leak](bugs/workers-part-misses-its-tasks-effect.md). It also
+found a refusal that is right and that the manual had not explained: a changed entity's sources are those at its flush, and so include what its transaction reads after the change.
+The manual and the rule now say so.
+
+The test still reads a file's tickets from its permit. Inside an effect, the gate needs fewer than those: it leaves out what was read before the effect, as the manual says.
+
+## What was left
+Three bugs were left open at first, and have since been fixed: [a later effect](bugs/later-effect-omits-earlier-ticket.md), [another work's future](bugs/shared-task-result-loses-its-tickets.md)
+and [a worker's reads](bugs/worker-reads-for-its-starter.md). For the last, a plain task's right to read was taken back.
 
 ## What it costs
 Nothing was timed, since the machine was shared. A plain task and a stream's part now each make a work, and a stream's fork walks the stack once. A future on one of Spring's executors makes two works, as a listener's did before.

@@ -1,12 +1,30 @@
-# Open: a later effect omits the ticket of an earlier one's data
+# A later effect omitted the ticket of an earlier one's value
 
 ## Who found it
 A model, by reading, as it fixed [a write after an effect](write-outlives-earlier-effect.md).
 
-## Cause
-An effect is trusted to name the tickets of its data. So text from an earlier `guard.call` that is saved or written inside a later
-`guard.run` has only the later one's tickets. That is as in 0.6.0.
+## How it showed
+Text from `guard.call` was saved or written inside a later `guard.run`, and had only the later one's tickets. So it outlived its receipt.
 
-## Why it is open
-Nothing tells this from a loop of effects over patients. To add the earlier tickets would purge each row with any earlier patient, and to
-refuse would stop every such loop. An untried idea is to count only those earlier effects that have returned a value. It has no test.
+## Cause
+An effect was trusted to name the tickets of its data, also where the starter knew that the work held a value of other tickets.
+
+## Fix
+A work remembers the tickets of each value that the application's `guard.call` returns. A later effect *doubts* those that it does not name.
+
+- Its writes, commits and sinks need them, as do those of its tasks.
+- A row or a record that it makes must state its tickets. To add them would have Bob's row purged with Ann in a loop.
+- If such a ticket is revoked, the effect fails with an `IllegalStateException` that names the remedy. A loop that caught `Refused` would take Bob's job for revoked, and drop it.
+
+Two designs were dropped on paper. To refuse the later effect, or each of its writes, would stop a request that fetches from two services in turn, since a
+fetch writes to a socket too. To forget a value once a later effect has named its tickets would let the third effect leak it.
+
+An effect is still trusted for what no call shows: data that leaves a `guard.run` through a captured variable, and a plain write of a row that was read before the effect.
+The second is the manual's own loop, which reads many rows and then writes each under its tickets.
+
+## Test
+`WardIT.aLaterEffectWritesNoRevokedValueOfAnEarlierOne` has a real revoke. `ProgramsIT` has a second effect's ticket, and two known programs.
+
+## Cost
+A loop of `guard.call` over patients needs a `Work.begin` for each. Without that, its later rows must state their tickets, and its writes need all the earlier ones.
+Each effect under Spring that returns a value has its code's package matched once.

@@ -1,4 +1,4 @@
-# Open in part: the result of another work's task has no tickets
+# The result of another work's task had no tickets
 
 ## Who found it
 A model tester, who tried the fixes of this round.
@@ -8,15 +8,25 @@ One request kept the future of its `supplyAsync` in a field. Another took the re
 out after the receipt.
 
 ## Cause
-Only `complete` and the stages that `Stage` knows pass tickets on.
+Only `complete` and the stages that were waiting for the result passed tickets on.
 
 ## Fix
-`Stage` knows the stages of two alternatives too. `join`, and a stage that is added once the future is done, are open. The
-maker's tickets are at hand in `Stage.Made`, so the fix is short. It was weighed and not built: a future that is made once and kept,
-such as a table of rates, would then stop every later request for good once its first reader was revoked.
+`TaskResults` remembers the giver of each of the JDK's futures that runs the application's code, also through `anyOf`, `copy`, `whenComplete` and a future
+that a stage returns. A work that takes a value or a failure, by waiting or as a stage's argument, gains that giver's tickets as a guess. A null passes none,
+so a shared chain of tasks stays free of them.
+
+The first fixer had left this out, since a future that is kept for good, such as a table of rates, would stop every later request once its first reader was
+revoked. So the result has the tickets of a cache's entry, which leave the reader out, and they are fixed when it is first taken. If the giver had read a
+patient's row by then, later takers are refused after her revoke, and the log names the remedy.
+
+Wrong guesses:
+- Pushing the giver's tickets to a taker as they came would have passed them before anyone knew that the result is null.
+- Taking the result of `anyOf` must not fix the tickets of the task that is still running. That was found by reading.
+- The warning was first withheld, since it was logged under the very tickets that it was about.
 
 ## Test
-The tester's script alone covers it. Its case `either` now holds, and `join` does not.
+`ProgramsIT` joins six ways to offer a future with nine ways to take it. `WardIT.aKeptFutureEndsWithTheRowThatItHolds` has a handler that returns the future,
+and `butNotWithItsFirstReaderOrWhatThatReadsAfterwards` has the table of rates. No test has a `ForkJoinPool`'s future.
 
 ## Cost
-None that was measured.
+Each `get` and `join` in the JVM, and each stage that is added, uses a thread-local stack and a weak map. That was not timed by itself.

@@ -1,4 +1,4 @@
-# Open in part: a worker's jobs came under its starter's later reads
+# A worker's jobs came under its starter's later reads
 
 ## Who found it
 A model tester, who tried the fixes of this round.
@@ -9,15 +9,16 @@ says. After Ann's revoke, Bob's jobs were refused.
 
 ## Cause
 For the thread, this was a regression of [every task is a work](../every-task-is-a-work.md): a task's unit follows its giver's, and a part has its task's
-tickets. Each run of a recurring task takes its giver's tickets anew, as it did in 0.6.0.
+tickets. Each run of a recurring task took its giver's tickets anew, as it did in 0.6.0.
 
 ## Fix
 A part that a plain task begins starts from a copy of what that task began with and has read itself, and follows nothing.
-The recurring tasks are open, and no fix was tried. They need the same copy, made when they are scheduled.
+Spring's scheduler takes such a copy when the task is scheduled, and a run on a JDK scheduler begins with what its giver had at the hand-off.
+
+The same rule for every plain task would have been simpler, but a stage after `allOf` is given what its giver's other tasks have read since the hand-off.
 
 ## Test
-`WardIT.aWorkersJobDoesNotDependOnWhatItsStarterReadsLater`, which was not run without the fix. In the tester's script the
-thread's jobs now pass, and the four others still fail.
+`WardIT.aWorkersJobDoesNotDependOnWhatItsStarterReadsLater` and `aRecurringTasksJobHasOnlyWhatWasReadBeforeItWasScheduled`.
 
 ## Cost
-Each such part copies its starter's sources. That was not timed.
+Each such part copies its starter's sources, and each plain task walks its short stack once. That was not timed.

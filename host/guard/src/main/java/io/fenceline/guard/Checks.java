@@ -55,9 +55,25 @@ final class Checks {
         || failure instanceof UncheckedIOException) {
       refused = Refused.find(failure);
     }
-    if (refused != null && permit instanceof OpenEffect open) {
-      open.failed(refused);
+    if (permit instanceof OpenEffect open) {
+      if (refused != null) {
+        open.failed(refused);
+      }
+      if (abort == null && !open.doubtedTickets().isEmpty()) {
+        requireOwn(Refused.find(failure), open);
+      }
     }
     return refused;
+  }
+
+  /** A caller that was told of a revoke would drop its job, which may be a valid patient's. */
+  private static void requireOwn(@Nullable Refused why, OpenEffect effect) {
+    Ticket revoked = why == null ? null : why.ticket();
+    if (revoked != null && effect.doubtedTickets().contains(revoked)) {
+      throw new IllegalStateException(
+          "refused an effect's output, which may hold the value of an earlier guard.call whose"
+              + " ticket has been revoked. If it holds none, give each patient a Work.begin, or"
+              + " make the earlier effect with guard.run");
+    }
   }
 }

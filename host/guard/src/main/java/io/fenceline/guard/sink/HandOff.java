@@ -6,11 +6,13 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.Fetched;
 import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.core.TaskRuns;
+import io.fenceline.guard.spi.Integration;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.guard.spi.TaskOwner.Task;
 import java.time.Duration;
@@ -36,6 +38,7 @@ public final class HandOff {
 
   private final Guard guard;
   private final List<Ticket> tickets;
+  private final List<Ticket> doubted;
   private final List<Ticket> readers;
   private final @Nullable Object owner;
   private final @Nullable OpenEffect parent = OpenEffect.inProgress();
@@ -51,7 +54,8 @@ public final class HandOff {
     origin = Origin.ofTask(permit);
     isFromUnit = permit instanceof UnitOfWork;
     guard = permit.guard();
-    tickets = permit.tickets();
+    tickets = Integration.undoubtedTickets(permit);
+    doubted = Integration.doubtedTickets(permit);
     readers = permit.readers();
     Object giver = permit instanceof NestedPermit nested ? nested.owner() : null;
     owner = giver instanceof TaskOwner ? link.owner() : giver;
@@ -121,6 +125,7 @@ public final class HandOff {
                 effect.markReaders(readers);
                 effect.setOwner(owner);
                 GiverLink.addGivenTo(effect);
+                Fetched.doubt(effect, doubted);
               }
               try (Permit.Scope inEffect = enterOwnerIf(isFromUnit, owner)) {
                 return task.run();

@@ -11,10 +11,12 @@ import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.OpenGuards;
 import io.fenceline.guard.internal.core.Origin;
+import io.fenceline.guard.internal.core.TaskRuns;
 import io.fenceline.guard.internal.gate.Declarations;
 import io.fenceline.guard.internal.intercept.MapperCaches;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What an integration tells this JVM's guards, and asks of them. */
@@ -51,7 +53,38 @@ public final class Integration {
 
   /** Those of the effects that have begun inside this one, or inside its tasks. */
   public static List<Ticket> fetchedInside(Permit effect) {
-    return effect instanceof NestedPermit nested ? nested.fetchedTickets() : List.of();
+    return effect instanceof NestedPermit nested ? nested.fetchedInside() : List.of();
+  }
+
+  /** As {@link Fetched#doubt}. */
+  public static void doubt(Permit effect, Collection<Ticket> tickets) {
+    if (effect instanceof OpenEffect open) {
+      Fetched.doubt(open, tickets);
+    }
+  }
+
+  /** As {@link NestedPermit#doubtedTickets}, which are none for no permit. */
+  public static List<Ticket> doubtedTickets(@Nullable Permit permit) {
+    return permit instanceof NestedPermit nested ? nested.doubtedTickets() : List.of();
+  }
+
+  /** As {@link NestedPermit#undoubtedTickets}. */
+  public static List<Ticket> undoubtedTickets(Permit permit) {
+    return permit instanceof NestedPermit nested ? nested.undoubtedTickets() : permit.tickets();
+  }
+
+  /** Whether the task that this thread is starting may be one run of many on a JDK scheduler. */
+  public static boolean mayBeRepeated() {
+    return TaskRuns.isCalledByRepeater();
+  }
+
+  /** Those that the permit names if it is an effect, and the effects that it is nested in. */
+  public static Set<Ticket> ticketsOfEffectsAround(@Nullable Permit permit) {
+    NestedPermit each = permit instanceof NestedPermit nested ? nested : null;
+    while (each != null && !(each instanceof OpenEffect)) {
+      each = each.enclosing();
+    }
+    return each instanceof OpenEffect effect ? effect.heldTickets() : Set.of();
   }
 
   /** Whether another effect is open around this one, or waits for its task. */

@@ -50,6 +50,16 @@ public interface TaskOwner {
   /** The owner of a recurring task's runs after the first, and of the tasks that those give. */
   TaskOwner ofRepeats();
 
+  /** The owner of a part of a parallel stream, for which its giver waits. */
+  TaskOwner ofStreamPart();
+
+  /**
+   * This thread is making a future for the result of a task of the application's.
+   *
+   * @return the step for any thread that has taken that result. It must not lead to the future.
+   */
+  Runnable expectResult();
+
   /** Whether its job runs again if any task of it is refused. */
   boolean answersForEveryTask();
 
@@ -82,6 +92,9 @@ public interface TaskOwner {
 
   /** An effect on this thread is given a value that came under just these tickets. */
   default void dataHandedOver(List<Ticket> tickets) {}
+
+  /** An effect of the application's has returned a value, which may hold data of these tickets. */
+  void valueReturned(List<Ticket> tickets);
 
   /** This thread is calling another service, under no effect of its own. It may keep the answer. */
   default void callingService() {}

@@ -51,7 +51,7 @@ record AsyncMethods(Supplier<Guard> guard) {
         || (here != null && here.outermost().equals(caller.work().outermost()))) {
       return ResultHolder.passedOn(call.proceed());
     }
-    Work task = Work.ofTask(guard.get(), caller.work(), caller.permit(), true);
+    Work task = Work.ofTask(guard.get(), caller.work(), caller.permit());
     try (Permit.Scope work = task.limitedTo(caller.limit()).enterUntilEnd()) {
       return ResultHolder.passedOn(call.proceed());
     }

@@ -19,16 +19,24 @@ import org.jspecify.annotations.Nullable;
  * @param work the innermost that was part of it at the hand-off
  * @param limit all that it could read then, or null
  * @param recurs whether the task is, or comes from, a later run on a JDK scheduler
+ * @param known the tickets that the giver had at the hand-off, unless it is a listener's
+ * @param isStreamPart whether the giver waits for the task as a part of its stream
  */
-record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
+record Giver(
+    Work whole,
+    Work work,
+    @Nullable Set<Ticket> limit,
+    boolean recurs,
+    List<Ticket> known,
+    boolean isStreamPart)
     implements TaskOwner {
   private static final ThreadLocal<Boolean> SHARED = ThreadLocal.withInitial(() -> false);
 
   Giver(Work whole, boolean recurs) {
-    this(whole, whole, null, recurs);
+    this(whole, whole, null, recurs, List.of(), false);
   }
 
-  /** For a task on Spring's executor that runs everyone's tasks, each of which brings its work. */
+  /** For a task on Spring's executor that has no work, but may run tasks that bring theirs. */
   static Runnable forEveryone(Runnable worker) {
     return () -> {
       boolean before = SHARED.get();
@@ -54,14 +62,28 @@ record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
   @Override
   public TaskOwner atHandOff() {
     Work here = Work.orNull();
-    return here == null
-        ? this
-        : new Giver(whole, here.isWithin(whole) ? here : whole, limitOnThisThread(), recurs);
+    if (here == null) {
+      return this;
+    }
+    Work inner = here.isWithin(whole) ? here : whole;
+    List<Ticket> now = whole.isForListener() ? List.of() : Tickets.withCurrent(inner.tickets());
+    return new Giver(whole, inner, limitOnThisThread(), recurs, now, false);
   }
 
   @Override
   public TaskOwner ofRepeats() {
-    return new Giver(whole, work, limit, true);
+    return new Giver(whole, work, limit, true, known, false);
+  }
+
+  @Override
+  public TaskOwner ofStreamPart() {
+    return new Giver(whole, work, limit, recurs, known, true);
+  }
+
+  @Override
+  public Runnable expectResult() {
+    Work here = Work.orNull();
+    return new TaskResult(here == null ? work : here)::taken;
   }
 
   @Override
@@ -112,13 +134,19 @@ record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
       whole.requireWanted();
     }
     Work here = Work.orNull();
-    Work task = Work.ofTask(whole.guard(), here == null ? work : here, null, true, recurs);
-    task.holdings().depend(tickets);
+    Work task = Work.ofTask(whole.guard(), here == null ? work : here, null, recurs);
+    boolean isPlain = !isEffect && isOnPlainThread(here);
+    // A scheduler's runs outlast their giver, whose later reads are none of their jobs'.
+    boolean isRun = isPlain && here == null && Integration.mayBeRepeated();
+    task.holdings()
+        .depend(isRun ? tickets.stream().filter(Set.copyOf(known)::contains).toList() : tickets);
     if (isEffect) {
       task.nameByEffect();
-    } else if (isOnPlainThread(here)) {
-      task.becomePlainTask();
+    } else if (isPlain) {
+      task.becomePlainTask(isRun ? known : task.tickets());
     }
+    task.setMayServeOthers(
+        isStreamPart ? work.mayServeOthers() : isPlain && (here == null || here.mayServeOthers()));
     return enter(task);
   }
 
@@ -129,7 +157,7 @@ record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
 
   @Override
   public Permit.Scope enterStage(Permit addedUnder) {
-    return enter(Work.ofTask(whole.guard(), work, addedUnder, true));
+    return enter(Work.ofTask(whole.guard(), work, addedUnder));
   }
 
   /** It may be running inside another work's transaction, whose commit would flush its changes. */
@@ -195,6 +223,14 @@ record Giver(Work whole, Work work, @Nullable Set<Ticket> limit, boolean recurs)
     Work user = Work.orNull();
     if (user != null) {
       user.holdings().addHandedOver(tickets);
+    }
+  }
+
+  @Override
+  public void valueReturned(List<Ticket> tickets) {
+    Work caller = Work.orNull();
+    if (caller != null) {
+      caller.holdings().addReturned(tickets);
     }
   }
 

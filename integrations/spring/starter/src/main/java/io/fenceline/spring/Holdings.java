@@ -5,6 +5,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Integration;
 import io.fenceline.spring.Principal.Kind;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -45,7 +46,7 @@ final class Holdings {
   private final Sources sources = new Sources();
 
   /** One serves the outermost work and all inside it. */
-  private final Leftovers leftovers;
+  private Leftovers leftovers;
 
   /** For a listener's call, those of its parts that have ended. */
   private final Set<Ticket> ofParts = ConcurrentHashMap.newKeySet(1);
@@ -57,7 +58,7 @@ final class Holdings {
 
   private volatile boolean hasEnded;
 
-  /** For a plain task, all that its giver had when it began. */
+  /** For a plain task, all that it may have been given by its giver. */
   private List<Ticket> atStart = List.of();
 
   private volatile Principal principal;
@@ -132,8 +133,30 @@ final class Holdings {
     }
   }
 
-  void noteStart() {
-    atStart = tickets();
+  void noteStart(List<Ticket> given) {
+    atStart = given;
+  }
+
+  /** A copy of what it and the work around it have by now, which follows nothing further. */
+  Holdings snapshot() {
+    var copy = new Holdings(null, false, null, principal);
+    copy.leftovers = leftovers;
+    copy.namedReader = hasNamedReader();
+    Set<Ticket> known = new LinkedHashSet<>(tickets());
+    copy.mayHaveSeen(List.copyOf(known));
+    known.addAll(ticketsOfData());
+    known.addAll(askers());
+    allSources().forEach(each -> copy.sources.addAll(each.within(known)));
+    return copy;
+  }
+
+  /** Its own, and then those of the work that it is part of. */
+  List<Sources> allSources() {
+    List<Sources> all = new ArrayList<>();
+    for (Holdings each = this; each != null; each = each.outer) {
+      all.add(each.sources);
+    }
+    return all;
   }
 
   /** Starts from what that task began with and has read itself, and follows nothing further. */
@@ -144,19 +167,15 @@ final class Holdings {
     depend(firm);
     mayHaveSeen(List.copyOf(known));
     Integration.addFetched(Objects.requireNonNull(unit), known);
-    for (Holdings each = task; each != null; each = each.outer) {
-      sources.addAll(each.sources.within(known));
-    }
+    task.allSources().forEach(each -> sources.addAll(each.within(known)));
     show(List.copyOf(sources.ofReads()));
   }
 
-  /** For a task that was given under that permit. */
-  void startUnder(Permit permit) {
-    boolean hasGiversSources = outer != null && permit instanceof UnitOfWork;
-    depend(hasGiversSources ? Integration.firmTickets(permit) : permit.tickets());
-    if (hasGiversSources && !reportsBack && unit != null) {
-      Integration.addFetched(unit, permit.tickets());
-    }
+  /** Those that a task which is given under that permit depends on from its start. */
+  static List<Ticket> firmUnder(Permit permit, boolean hasGiver) {
+    return hasGiver && permit instanceof UnitOfWork
+        ? Integration.firmTickets(permit)
+        : Integration.undoubtedTickets(permit);
   }
 
   void addReader(List<Ticket> reader) {
@@ -246,14 +265,30 @@ final class Holdings {
       each.sources.addAskers(askers);
       each.sources.addEffect(tickets, ofData);
     });
+    List<Ticket> values = ticketsReturned();
+    if (!values.isEmpty() && !EffectOpener.isOutput()) {
+      Integration.doubt(effect, values);
+    }
     if (!isCovered(effect, named) && !EffectOpener.isOutput()) {
       Integration.passOutward(effect);
       report(each -> {
         if (each.unit != null) {
           Integration.addFetched(each.unit, named);
         }
+        each.waiters.forEach(waiter -> waiter.sources.addOther(named));
       });
     }
+  }
+
+  /** Notes a value that an effect has returned, and that any later effect may use. */
+  void addReturned(List<Ticket> value) {
+    report(each -> each.sources.addReturned(value));
+  }
+
+  private List<Ticket> ticketsReturned() {
+    List<Ticket> own = sources.returned();
+    List<Ticket> around = outer == null ? List.of() : outer.ticketsReturned();
+    return around.isEmpty() ? own : Work.union(around, own);
   }
 
   /** Whether the effect only repeats its work's tickets, as most of Fenceline's outputs do. */
@@ -347,13 +382,18 @@ final class Holdings {
 
   /** What a copy that other readers may be given depends on: all but this reader's own grants. */
   List<Ticket> ticketsOfData() {
-    Set<Ticket> all = new LinkedHashSet<>(tickets());
+    return ticketsOfData(allSources(), principal);
+  }
+
+  static List<Ticket> ticketsOfData(List<Sources> sources, Principal principal) {
+    Set<Ticket> all = new LinkedHashSet<>();
+    for (int i = sources.size() - 1; i >= 0; i--) {
+      all.addAll(sources.get(i).ticketsFrom(0));
+    }
     if (principal.kind() == Kind.READER) {
       principal.readers().forEach(all::remove);
     }
-    for (Holdings each = this; each != null; each = each.outer) {
-      all.addAll(each.sources.ofData());
-    }
+    sources.forEach(each -> all.addAll(each.ofData()));
     return List.copyOf(all);
   }
 
@@ -380,10 +420,14 @@ final class Holdings {
   @Nullable Set<Ticket> findSource(Predicate<Set<Ticket>> wanted) {
     // Inside guard.run the effects that came before it are over, and its own tickets are known.
     Permit permit = Permit.current();
-    Predicate<Set<Ticket>> counts = effect -> true;
+    Predicate<Set<Ticket>> counts;
     if (permit != null && Work.isInEffect()) {
       List<Ticket> inner = Integration.fetchedInside(permit);
       counts = effect -> !Collections.disjoint(effect, inner);
+    } else {
+      // Nor is one that is open around a part a source apart from the others.
+      Set<Ticket> open = Integration.ticketsOfEffectsAround(permit);
+      counts = effect -> !open.containsAll(effect);
     }
     Set<Ticket> found = sources.find(wanted, counts);
     return found != null || outer == null ? found : outer.findSource(wanted);

@@ -121,7 +121,8 @@ final class Inheritance {
       return principal.input();
     }
     boolean hasRead = findSource(withoutReaders(principal.input()), any -> true) != null;
-    return !hasRead && Work.isInEffect() ? data : null;
+    boolean isNamed = !Integration.ticketsOfEffectsAround(Permit.current()).isEmpty();
+    return !hasRead && isNamed ? data : null;
   }
 
   /** For a message, which has its readers' tickets anyway. These are the ones of its data. */
@@ -175,7 +176,15 @@ final class Inheritance {
       return null;
     }
     List<Ticket> found = union(known, withoutReaders(ofPermit));
-    return isBeyondItsEffect(found, union(has, own)) ? null : found;
+    return isBeyondItsEffect(found, union(has, own)) || mayLackEarlierValue(found, own)
+        ? null
+        : found;
+  }
+
+  /** An effect's data may or may not hold what an earlier effect has returned. */
+  private static boolean mayLackEarlierValue(List<Ticket> found, List<Ticket> own) {
+    List<Ticket> doubted = Integration.doubtedTickets(Permit.current());
+    return !doubted.isEmpty() && !Set.copyOf(union(found, own)).containsAll(doubted);
   }
 
   /** A plain task may serve other patients, so an effect's data has just the tickets it names. */

@@ -144,7 +144,7 @@ final class ListenerSends {
 
     @Override
     public void answered(RecordMetadata metadata, @Nullable Exception failure) {
-      try (Permit.Scope task = Work.ofTask(call.guard, work, permit, true).enterUntilEnd()) {
+      try (Permit.Scope task = Work.ofTask(call.guard, work, permit).enterUntilEnd()) {
         callback.onCompletion(metadata, failure);
       } finally {
         atEnd.run();

@@ -43,6 +43,7 @@ final class Sources {
   private final List<Ticket> inOrder = new ArrayList<>();
   private final Set<Ticket> namedByEffects = new HashSet<>();
   private final Set<Ticket> askers = new HashSet<>();
+  private final Set<Ticket> returned = new HashSet<>();
   private long misses;
 
   synchronized void addRead(Set<Ticket> source, List<Ticket> row) {
@@ -62,6 +63,9 @@ final class Sources {
     effects.keySet().stream().filter(known::containsAll).forEach(it -> copy.effects.put(it, 0L));
     guesses.keySet().stream().filter(known::containsAll).forEach(it -> copy.guesses.put(it, 0L));
     namedByEffects.stream().filter(known::contains).forEach(copy.namedByEffects::add);
+    askers.stream().filter(known::contains).forEach(copy.askers::add);
+    returned.stream().filter(known::contains).forEach(copy.returned::add);
+    stored.keySet().stream().filter(known::contains).forEach(it -> copy.stored.put(it, 0L));
     return copy;
   }
 
@@ -71,6 +75,18 @@ final class Sources {
     effects.putAll(copy.effects);
     guesses.putAll(copy.guesses);
     namedByEffects.addAll(copy.namedByEffects);
+    askers.addAll(copy.askers);
+    returned.addAll(copy.returned);
+    stored.putAll(copy.stored);
+  }
+
+  synchronized void addReturned(List<Ticket> value) {
+    returned.addAll(value);
+  }
+
+  /** Those of the values that effects have returned. */
+  synchronized List<Ticket> returned() {
+    return returned.isEmpty() ? List.of() : List.copyOf(returned);
   }
 
   /** An effect's tickets include those of the work, so only new ones make it a source. */

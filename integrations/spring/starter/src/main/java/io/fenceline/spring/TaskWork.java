@@ -77,10 +77,8 @@ final class TaskWork implements BeanPostProcessor {
       arguments[0] = carry(task, mayBeRefused() && Futures.isOrWraps(task));
       return Work.proceedOutside(call);
     }
-    Work submitter = Work.orNull();
-    Permit permit = Permit.current();
-    boolean isEffect = Work.isInEffect();
-    Runnable held = isEffect ? HandOff.runnable(task) : task;
+    Supplier<Work> runs = Work.ofRuns(guard.get());
+    Runnable held = Work.isInEffect() ? HandOff.runnable(task) : task;
     arguments[0] =
         (Runnable)
             () -> {
@@ -88,11 +86,7 @@ final class TaskWork implements BeanPostProcessor {
               if (decorated != null) {
                 decorated.becomeTimer();
               }
-              Work run = Work.ofTask(guard.get(), submitter, permit, false);
-              if (isEffect) {
-                run.becomeRecurringEffect();
-              }
-              try (Permit.Scope work = run.enterUntilEnd()) {
+              try (Permit.Scope work = runs.get().enterUntilEnd()) {
                 held.run();
               }
             };
@@ -120,7 +114,7 @@ final class TaskWork implements BeanPostProcessor {
     Work current = Work.orNull();
     if (current == null && Permit.current() == null && !reads.get().isStartingThread()) {
       // This thread may run a task that nobody follows, whose work would never hear of a read.
-      return task;
+      return Giver.forEveryone(task);
     }
     // Spring schedules a trigger's next run from inside the last.
     boolean isTimer = current != null && current.isTimer();
@@ -133,7 +127,7 @@ final class TaskWork implements BeanPostProcessor {
     Runnable once =
         () -> {
           try (Permit.Scope work =
-              Work.ofTask(guard.get(), submitter, permit, true).limitedTo(limit).enterUntilEnd()) {
+              Work.ofTask(guard.get(), submitter, permit).limitedTo(limit).enterUntilEnd()) {
             held.run();
           } catch (RuntimeException failure) {
             if (submitter != null) {

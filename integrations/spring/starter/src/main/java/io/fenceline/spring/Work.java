@@ -1,5 +1,7 @@
 package io.fenceline.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
@@ -17,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,9 @@ public final class Work {
   /** Whether it is, or comes from, a later run on a JDK scheduler, for which no job answers. */
   private volatile boolean recurs;
 
+  /** Whether its thread may serve other work, which would never hear of its reads. */
+  private volatile boolean mayServeOthers;
+
   // Refusals, which an application may catch. Once set, none of these is null again.
 
   /** The last in it, or in work that reports to it, whoever's ticket it named. */
@@ -97,6 +103,7 @@ public final class Work {
     TIMER,
     /** One of those runs. */
     RECURRING,
+    /** One that does nothing but call its submitter's {@code HandOff}. */
     RECURRING_EFFECT,
     /** A task on a thread that is not Spring's, and that may serve other patients too. */
     PLAIN_TASK,
@@ -119,11 +126,21 @@ public final class Work {
 
   private Work(
       Guard guard, @Nullable Work outer, boolean reportsBack, boolean hasUnit, Principal alone) {
+    this(guard, outer, outer == null ? null : outer.holdings, reportsBack, hasUnit, alone);
+  }
+
+  private Work(
+      Guard guard,
+      @Nullable Work outer,
+      @Nullable Holdings around,
+      boolean reportsBack,
+      boolean hasUnit,
+      Principal alone) {
     this.guard = guard;
     this.outer = outer;
     this.reportsBack = reportsBack;
     unit = hasUnit ? new UnitOfWork(guard) : null;
-    holdings = new Holdings(outer == null ? null : outer.holdings, reportsBack, unit, alone);
+    holdings = new Holdings(around, reportsBack, unit, alone);
     recurs = outer != null && outer.recurs;
 
     if (unit != null) {
@@ -268,42 +285,61 @@ public final class Work {
     return work == null ? NO_WORK : work.served().identity;
   }
 
-  /**
-   * For a task that this thread hands to another.
-   *
-   * @param reportsBack whether the submitter may use its result, as it cannot a recurring task's
-   */
-  static Work ofTask(
-      Guard guard, @Nullable Work submitter, @Nullable Permit permit, boolean reportsBack) {
-    return ofTask(guard, submitter, permit, reportsBack, submitter != null && submitter.recurs);
+  /** For a task that was handed to another thread, and whose result its submitter may use. */
+  static Work ofTask(Guard guard, @Nullable Work submitter, @Nullable Permit permit) {
+    return ofTask(guard, submitter, permit, submitter != null && submitter.recurs);
   }
 
   static Work ofTask(
-      Guard guard,
-      @Nullable Work submitter,
-      @Nullable Permit permit,
-      boolean reportsBack,
-      boolean recurs) {
+      Guard guard, @Nullable Work submitter, @Nullable Permit permit, boolean recurs) {
     Work giver = submitter == null ? null : submitter.pastEarlierTasks();
-    Work work = new Work(guard, giver, reportsBack, true, Principal.carried(Kind.JOB, permit));
+    Work work = new Work(guard, giver, true, true, Principal.carried(Kind.JOB, permit));
     work.recurs = recurs;
     if (submitter != null) {
       work.holdings.takeAfter(submitter.holdings);
     }
-    if (reportsBack && giver != null && giver.unit != null && work.unit != null) {
+    if (giver != null && giver.unit != null && work.unit != null) {
       work.unit.setOwner(new Giver(giver, recurs));
     }
-    work.role = reportsBack ? Role.OTHER : Role.RECURRING;
     if (permit != null) {
-      work.holdings.startUnder(permit);
+      work.holdings.depend(Holdings.firmUnder(permit, giver != null));
       if (!(permit instanceof UnitOfWork)) {
         work.nameByEffect();
-        if (reportsBack && (submitter == null || submitter.isStandaloneTransaction())) {
+        if (submitter == null || submitter.isStandaloneTransaction()) {
           work.holdings.limitTo(permit.tickets());
         }
       }
     }
     return work;
+  }
+
+  /**
+   * Makes the runs of a recurring task that this thread is scheduling. Each starts from what the
+   * thread's work has now, and reports nothing to it.
+   */
+  static Supplier<Work> ofRuns(Guard guard) {
+    Work submitter = CURRENT.get();
+    Permit permit = Permit.current();
+    boolean isEffect = isInEffect();
+    Work giver = submitter == null ? null : submitter.pastEarlierTasks();
+    Holdings known = submitter == null ? null : submitter.holdings.snapshot();
+    Principal alone = Principal.carried(Kind.JOB, permit);
+    List<Ticket> firm = permit == null ? List.of() : Holdings.firmUnder(permit, giver != null);
+    List<Ticket> all = Tickets.withCurrent(List.of());
+    return () -> {
+      Work run = new Work(guard, giver, known, false, true, alone);
+      run.role = isEffect ? Role.RECURRING_EFFECT : Role.RECURRING;
+      if (submitter != null) {
+        run.recurs = submitter.recurs;
+        run.holdings.takeAfter(submitter.holdings);
+      }
+      run.holdings.depend(firm);
+      Integration.addFetched(requireNonNull(run.unit), all);
+      if (isEffect) {
+        run.nameByEffect();
+      }
+      return run;
+    };
   }
 
   /**
@@ -345,9 +381,11 @@ public final class Work {
     if (now.kind() == Kind.UNKNOWN_THREAD && !isInEffect()) {
       throw unknownThread();
     }
-    if (isPlainTask() && lastReportedTo().holdings.hasEnded() && !isNamedByEffect(row)) {
-      // Its thread may be serving others by now, who would never hear of the read.
-      throw unknownThread();
+    if (mayServeOthers() && !isNamedByEffect(row)) {
+      throw new IllegalStateException(
+          "guarded data was read on a thread that is not Spring's, and that may serve work which"
+              + " would never learn the data's tickets: use one of Spring's executors, or do all of"
+              + " the work inside Work.begin(guard)");
     }
     if (now.kind() == Kind.UNKNOWN_READER && !isInEffect()) {
       throw new NoReaderException();
@@ -615,11 +653,6 @@ public final class Work {
     return equals(giver) || (unit == null && outer != null && outer.isThreadOf(giver));
   }
 
-  /** For a run that does nothing but call its submitter's {@code HandOff}. */
-  void becomeRecurringEffect() {
-    role = Role.RECURRING_EFFECT;
-  }
-
   boolean isWithin(Work other) {
     return equals(other) || (outer != null && outer.isWithin(other));
   }
@@ -647,9 +680,17 @@ public final class Work {
     return role == Role.PLAIN_TASK || (unit == null && outer != null && outer.isPlainTask());
   }
 
-  void becomePlainTask() {
+  void becomePlainTask(List<Ticket> given) {
     role = Role.PLAIN_TASK;
-    holdings.noteStart();
+    holdings.noteStart(given);
+  }
+
+  boolean mayServeOthers() {
+    return mayServeOthers || (unit == null && outer != null && outer.mayServeOthers());
+  }
+
+  void setMayServeOthers(boolean value) {
+    mayServeOthers = value;
   }
 
   /** The refusal that caused a failure of this work, or null. */

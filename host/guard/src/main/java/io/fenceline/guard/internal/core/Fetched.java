@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tickets of data that other effects and tasks may have brought to a permit's code. Its outputs
- * need them. An effect that begins inside the permit does not, since it names the tickets of its
- * own data, and a loop of effects must outlive the revoke of an earlier patient.
+ * need them. An effect that begins inside the permit needs only those that it {@linkplain #doubt
+ * doubts}, since a loop of effects must outlive the revoke of an earlier patient.
  */
 public final class Fetched {
   private final Set<Ticket> added = new LinkedHashSet<>();
   private @Nullable List<Ticket> listed;
+  private volatile List<Ticket> doubted = List.of();
   private volatile @Nullable Permit whole;
 
   Fetched() {}
@@ -42,12 +43,28 @@ public final class Fetched {
     whole = other;
   }
 
-  List<Ticket> tickets() {
-    Permit other = whole;
-    return NestedPermit.union(listAdded(), other == null ? List.of() : other.tickets());
+  /**
+   * Has an effect need the tickets of values that earlier effects have returned. Nothing says
+   * whether its code uses those values.
+   */
+  public static void doubt(OpenEffect effect, Collection<Ticket> tickets) {
+    if (!tickets.isEmpty()) {
+      Set<Ticket> held = effect.heldTickets();
+      effect.fetched().doubted = tickets.stream().filter(it -> !held.contains(it)).toList();
+    }
   }
 
-  private synchronized List<Ticket> listAdded() {
+  List<Ticket> doubted() {
+    return doubted;
+  }
+
+  List<Ticket> tickets() {
+    Permit other = whole;
+    List<Ticket> own = NestedPermit.union(listAdded(), doubted);
+    return NestedPermit.union(own, other == null ? List.of() : other.tickets());
+  }
+
+  synchronized List<Ticket> listAdded() {
     if (listed == null) {
       listed = List.copyOf(added);
     }

@@ -149,9 +149,35 @@ public abstract class NestedPermit implements Permit {
         : union(own, outer.tickets(withFetched && !(this instanceof OpenEffect)));
   }
 
-  public final List<Ticket> fetchedTickets() {
+  final List<Ticket> fetchedTickets() {
     Fetched known = fetched;
     return known == null ? List.of() : known.tickets();
+  }
+
+  /** For an effect, those that its code has been given while it ran. */
+  public final List<Ticket> fetchedInside() {
+    Fetched known = fetched;
+    return known == null ? List.of() : known.listAdded();
+  }
+
+  /** Those that it, or the nearest effect around it, needs as it {@link Fetched#doubt}s them. */
+  public final List<Ticket> doubtedTickets() {
+    if (this instanceof OpenEffect) {
+      Fetched known = fetched;
+      return known == null ? List.of() : known.doubted();
+    }
+    NestedPermit outer = enclosing;
+    return outer == null ? List.of() : outer.doubtedTickets();
+  }
+
+  /** Its tickets, without those that it has for a doubt alone. */
+  public final List<Ticket> undoubtedTickets() {
+    if (doubtedTickets().isEmpty()) {
+      return tickets();
+    }
+    Set<Ticket> onlyDoubted = new HashSet<>(doubtedTickets());
+    union(firmTickets(), fetchedInside()).forEach(onlyDoubted::remove);
+    return tickets().stream().filter(ticket -> !onlyDoubted.contains(ticket)).toList();
   }
 
   public final synchronized Fetched fetched() {

@@ -3,6 +3,7 @@ package io.fenceline.guard.internal.core;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.spi.TaskOwner;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -46,11 +47,14 @@ public final class TaskRuns {
     return isRepeat ? ofTask.ofRepeats() : ofTask;
   }
 
-  /** Any other second run may be a retry of the job itself. */
-  private static boolean isCalledByRepeater() {
+  /** Any other second run may be a retry of the job. A stage that a run sets off is no run. */
+  public static boolean isCalledByRepeater() {
     return StackWalker.getInstance()
         .walk(frames ->
-            frames.anyMatch(
-                frame -> REPEATERS.contains(frame.getClassName() + "." + frame.getMethodName())));
+            frames
+                .takeWhile(
+                    frame -> !frame.getClassName().startsWith(CompletableFuture.class.getName()))
+                .anyMatch(frame ->
+                    REPEATERS.contains(frame.getClassName() + "." + frame.getMethodName())));
   }
 }

@@ -86,7 +86,7 @@ public final class WriteGate {
   /** A unit of work inside or around the effect, or a permit begun in that, may have more. */
   private static boolean hasAllTickets(OpenEffect effect) {
     Permit current = Permit.current();
-    if (current == null || (current.equals(effect) && gainedBy(effect).isEmpty())) {
+    if (current == null || (current.equals(effect) && effect.gainedTickets().isEmpty())) {
       return true;
     }
     Permit begun = NestedPermit.begunInside();
@@ -98,13 +98,8 @@ public final class WriteGate {
   /** A direct effect names the tickets of the data that it starts with. */
   private static List<Ticket> neededUnder(Permit permit) {
     return permit instanceof OpenEffect effect && effect.isDirect() && effect.isInProgressHere()
-        ? union(effect.heldTickets(), gainedBy(effect))
+        ? union(effect.heldTickets(), effect.gainedTickets())
         : permit.tickets();
-  }
-
-  private static Collection<Ticket> gainedBy(OpenEffect effect) {
-    List<Ticket> fetched = effect.fetchedTickets();
-    return fetched.isEmpty() ? effect.gainedTickets() : union(effect.gainedTickets(), fetched);
   }
 
   private static List<Ticket> union(Collection<Ticket> first, Collection<Ticket> second) {

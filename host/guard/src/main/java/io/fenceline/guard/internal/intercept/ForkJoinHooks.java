@@ -22,7 +22,7 @@ final class ForkJoinHooks {
         throw new UnsupportedOperationException(
             "the guard cannot follow a direct subclass of ForkJoinTask; extend RecursiveTask");
       }
-      WAITING.put(task, new TaskWrapper()::get);
+      WAITING.put(task, new TaskWrapper(true, TaskHooks.isStreamPart(task.getClass()))::get);
     }
   }
 

@@ -326,6 +326,7 @@ record HookPoint(
               GatePoints.all(),
               BufferPoints.filling(),
               ZipComments.points(),
+              TaskResults.points(),
               Stage.opening(),
               EFFECTS,
               Stage.closing(),

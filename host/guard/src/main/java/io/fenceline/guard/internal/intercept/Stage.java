@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Stage {
   /** For a task that is no such stage. Any value that it is given may be another's. */
-  private static final Stage NONE = new Stage(null, null, null);
+  private static final Stage NONE = new Stage(null, null, null, TaskResults.Making.NONE);
 
   private static final int MAX_RELAYS = 64;
 
@@ -54,7 +54,14 @@ final class Stage {
   /** Those of the two that it was added too early for, and whose makers therefore set it off. */
   private final List<Result> awaited;
 
-  private Stage(@Nullable Result first, @Nullable Result second, @Nullable Result own) {
+  private final TaskResults.Making making;
+
+  private Stage(
+      @Nullable Result first,
+      @Nullable Result second,
+      @Nullable Result own,
+      TaskResults.Making making) {
+    this.making = making;
     this.first = first;
     this.second = second;
     this.own = own;
@@ -115,13 +122,13 @@ final class Stage {
     } else {
       // A second future comes between the executor and the function.
       Object other = arguments instanceof Object[] all && all.length == 3 ? all[1] : null;
-      adding(new Stage(resultOf(future), resultOf(other), new Result()));
+      adding(new Stage(resultOf(future), resultOf(other), new Result(), TaskResults.making()));
     }
     return null;
   }
 
   private static void addingPasser(@Nullable Object future) {
-    adding(new Stage(resultOf(future), null, null));
+    adding(new Stage(resultOf(future), null, null, TaskResults.making()));
   }
 
   private static void adding(Stage stage) {
@@ -160,6 +167,11 @@ final class Stage {
       own.made = new Made(work, owner.tickets(), new WeakReference<>(value), resultOf(value));
     }
     return value;
+  }
+
+  /** Calls the code itself, once its thread is in the work that it belongs to. */
+  @Nullable Object call(Supplier<@Nullable Object> code) {
+    return making.call(code);
   }
 
   private static List<Ticket> ticketsOf(Result result) {

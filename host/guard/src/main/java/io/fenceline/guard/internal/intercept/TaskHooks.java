@@ -230,8 +230,21 @@ final class TaskHooks {
     Class<?> type = classOf(task);
     boolean isAnsweredFor =
         unit.owner() instanceof TaskOwner owner
-            && (owner.answersForEveryTask() ? isWrapper(type) : type.getName().startsWith(STREAMS));
+            && (owner.answersForEveryTask() ? isWrapper(type) : isStreamPart(type));
     return isAnsweredFor ? !isSharedStart() : isApplications(classOf(task, true));
+  }
+
+  static boolean isStreamPart(Class<?> task) {
+    return task.getName().startsWith(STREAMS);
+  }
+
+  /** Whether the task may run the application's code. It may have been wrapped already. */
+  static boolean mayRunApplication(Object task) {
+    Class<?> host = task.getClass().getNestHost();
+    return host == TaskWrapper.class
+        || host == HandOff.class
+        || isWrapper(classOf(task))
+        || ApplicationCode.mayContain(classOf(task, true));
   }
 
   /** One of the JDK's adapters, or another Java agent such as a tracer, may have wrapped it. */
@@ -274,7 +287,10 @@ final class TaskHooks {
       effect = isPlumbing(frame.getDeclaringClass()) ? effect : frame.getDeclaringClass();
     }
     // No frame shows where a begun permit's code starts, and a framework may be at the bottom.
-    boolean isFramed = open.coversThread() || Permit.current() instanceof UnitOfWork;
+    boolean isFramed =
+        open.coversThread()
+            || Permit.current() instanceof UnitOfWork
+            || (effect != null && WRAPPERS.stream().anyMatch((effect.getName() + "$")::startsWith));
     if (isWrapper || (isFramed && ApplicationCode.contains(task))) {
       return true;
     }

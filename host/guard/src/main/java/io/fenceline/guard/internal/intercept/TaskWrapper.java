@@ -52,15 +52,16 @@ final class TaskWrapper {
 
   /** Takes the current permit's tickets. */
   TaskWrapper() {
-    this(true);
+    this(true, false);
   }
 
   /** Its owner waits only for a task that runs if all goes well. */
-  private TaskWrapper(boolean isAwaited) {
+  TaskWrapper(boolean isAwaited, boolean isStreamPart) {
     atEnd = isAwaited ? TaskOwner.announceTask() : TaskOwner.UNAWAITED;
     runs = isAwaited ? new TaskRuns() : null;
     UnitOfWork unit = currentUnit();
-    TaskOwner owner = link.owner();
+    TaskOwner giver = link.owner();
+    TaskOwner owner = isStreamPart && giver != null ? giver.ofStreamPart() : giver;
     if (unit != null) {
       handOff = task -> TaskWrapper.<RuntimeException>runIn(unit, owner, task::get);
     } else if (Permit.current() != null) {
@@ -129,7 +130,8 @@ final class TaskWrapper {
   private @Nullable Object get(
       @Nullable Object a, @Nullable Object b, Supplier<@Nullable Object> task) {
     try {
-      return stage.run(link, a, b, () -> handOff.apply(() -> ResultHooks.passedOn(task.get())));
+      return stage.run(
+          link, a, b, () -> handOff.apply(() -> ResultHooks.passedOn(stage.call(task))));
     } finally {
       atEnd.run();
     }
@@ -153,22 +155,22 @@ final class TaskWrapper {
   }
 
   static Object of(Object task) {
-    return of(task, true);
+    return of(task, false);
   }
 
   /** For a stream's action, which runs once for each element, if there is any. */
   static Object ofAction(Object action) {
-    return of(action, false);
+    return of(action, true);
   }
 
-  private static Object of(Object task, boolean isAwaited) {
+  private static Object of(Object task, boolean isAction) {
     if (isAmbiguous(task)) {
       return task;
     }
     if (task instanceof Callable<?> callable) {
       return ofCallable(callable);
     }
-    TaskWrapper carried = new TaskWrapper(isAwaited);
+    TaskWrapper carried = new TaskWrapper(!isAction, isAction);
     if (task instanceof Runnable runnable) {
       return (Runnable) () -> carried.run(runnable);
     } else if (task instanceof Supplier<?> supplier) {
@@ -197,7 +199,7 @@ final class TaskWrapper {
    */
   static Object ofHandler(Object handler, @Nullable CompletionStage<?> source) {
     return handler instanceof Function
-        ? awaited(carryHandler(handler, new TaskWrapper(false)), source)
+        ? awaited(carryHandler(handler, new TaskWrapper(false, false)), source)
         : carryHandler(handler, new TaskWrapper());
   }
 
@@ -266,14 +268,20 @@ final class TaskWrapper {
   static Object apart(Object code) {
     var link = new GiverLink();
     Permit permit = Objects.requireNonNull(Permit.current());
+    Stage stage = Stage.ofNewTask();
     if (isAmbiguous(code)) {
       return ofEveryType(
           code,
           (arguments, call) ->
-              link.runApart(permit, Stream.of(arguments).anyMatch(Objects::nonNull), call));
+              link.runApart(
+                  permit, Stream.of(arguments).anyMatch(Objects::nonNull), () -> stage.call(call)));
     }
     return around(
-        code, own -> (a, b) -> link.runApart(permit, a != null || b != null, () -> own.call(a, b)));
+        code,
+        own ->
+            (a, b) ->
+                link.runApart(
+                    permit, a != null || b != null, () -> stage.call(() -> own.call(a, b))));
   }
 
   /** Has the wrapper make each call of code that has several types. */

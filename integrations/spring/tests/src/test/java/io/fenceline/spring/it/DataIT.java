@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("java17")
 class DataIT {
   private static final List<String> READS =
-      List.of("jpa", "jdbc", "projection", "second-level", "cacheable", "plain-task");
+      List.of("jpa", "jdbc", "projection", "second-level", "cacheable");
 
   /** Their handlers answer 404 for a row that they do not find. */
   private static final List<String> LOOKUPS =
@@ -262,7 +262,7 @@ class DataIT {
     assertThat(app.printed("given ")).isEqualTo(given);
     app.child.awaitOutput("no reader was named");
     assertThat(READS.stream().map(way -> app.get(read(way, patient), diary).body()))
-        .containsExactly("new", "new", "new", body, body, "new");
+        .containsExactly("new", "new", "new", body, body);
   }
 
   @ParameterizedTest
@@ -337,6 +337,8 @@ class DataIT {
     assertThat(app.get(read("stray-thread", patient), patient.ticket()).statusCode())
         .isEqualTo(500);
     app.child.awaitOutput("belongs to no request, listener or task");
+    assertThat(app.get(read("plain-task", patient), patient.ticket()).statusCode()).isEqualTo(500);
+    app.child.awaitOutput("on a thread that is not Spring's");
     assertThat(app.printed("given of-" + patient.id())).isZero();
   }
 

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** Makes small programs about Ann, some of which have a stage that work about Bob sets off. */
+/**
+ * Makes small programs about Ann, some of which meet work about Bob. That sets off their stage,
+ * shares a future with them, or has started their worker.
+ */
 final class ProgramGenerator {
   /**
    * One work's program.
@@ -19,7 +22,7 @@ final class ProgramGenerator {
     }
   }
 
-  /** The host has no steps if the other has no stage. */
+  /** The host has no steps if the other does not meet it. */
   record Case(Program anns, Program host) {}
 
   private static final String HAND_OFFS =
@@ -27,12 +30,20 @@ final class ProgramGenerator {
           + " thread scheduler fork";
   private static final String STAGES =
       "stage-sync stage-spring stage-plain stage-handle stage-compose";
-  static final String OUTPUTS = "insert change update send put write";
+  private static final String OFFERS =
+      "offer-async offer-submitted offer-composed offer-watched offer-done offer-late";
+  private static final String TAKES =
+      "take-join take-get take-stage take-identity take-any take-copy take-combined take-composed"
+          + " take-recovered";
+  private static final String READS = "read read query cached";
+  static final String OUTPUTS = "insert stated change update send put write";
 
   private final Random random;
   private final String prefix;
   private int ids;
-  private String stage = "";
+
+  /** The name under which the two programs meet. It begins with the kind of their meeting. */
+  private String meeting = "";
 
   ProgramGenerator(long seed) {
     random = new Random(seed);
@@ -40,7 +51,7 @@ final class ProgramGenerator {
   }
 
   Case next() {
-    stage = "";
+    meeting = "";
     String root = pick("request request request listener scheduled");
     List<Step> steps = steps(1 + random.nextInt(3));
     if (random.nextInt(10) < 7) {
@@ -59,7 +70,7 @@ final class ProgramGenerator {
       if (depth > 0 && kind < 55) {
         steps.add(nested(depth - 1));
       } else if (kind < (depth > 0 ? 75 : 45)) {
-        steps.add(Step.of(pick("read read query cached"), pick("lab lab lab pharmacy")));
+        steps.add(source());
       } else {
         steps.add(Step.of(pick(OUTPUTS), id("ann")));
       }
@@ -67,15 +78,28 @@ final class ProgramGenerator {
     return steps;
   }
 
+  private Step source() {
+    Step read = Step.of(pick(READS), pick("lab lab lab pharmacy"));
+    int kind = random.nextInt(100);
+    if (kind < 15 && meeting.isEmpty()) {
+      meeting = id("future");
+      return Step.of(pick(TAKES), meeting);
+    } else if (kind < 20 && meeting.isEmpty()) {
+      meeting = id("worker");
+      return Step.of("worker", meeting, read);
+    }
+    return kind < 35 ? Step.of("effect", "insurer") : read;
+  }
+
   private Step nested(int depth) {
     int kind = random.nextInt(100);
-    if (kind < 15) {
-      return new Step("effect", "partner", random.nextBoolean() ? List.of() : steps(depth));
-    } else if (kind < 30) {
+    if (kind < 20) {
+      return new Step("effect", "partner", random.nextInt(3) == 0 ? List.of() : steps(depth));
+    } else if (kind < 35) {
       return new Step(pick("part transaction"), "-", steps(depth));
-    } else if (kind < 55 && stage.isEmpty()) {
-      stage = id("stage");
-      return new Step(pick(STAGES), stage, steps(depth));
+    } else if (kind < 60 && meeting.isEmpty()) {
+      meeting = id("stage");
+      return new Step(pick(STAGES), meeting, steps(depth));
     }
     return new Step(pick(HAND_OFFS), "-", steps(depth));
   }
@@ -83,7 +107,7 @@ final class ProgramGenerator {
   private Program host() {
     String root = pick("request scheduled");
     List<Step> steps = new ArrayList<>();
-    if (stage.isEmpty()) {
+    if (meeting.isEmpty()) {
       return new Program(root, steps);
     }
     if (root.equals("request")) {
@@ -92,16 +116,26 @@ final class ProgramGenerator {
     if (random.nextBoolean()) {
       steps.add(Step.of("read", "bob"));
     }
+    if (meeting.startsWith("future")) {
+      steps.add(Step.of(pick(OFFERS), meeting, Step.of(pick(READS), "bob")));
+    } else if (meeting.startsWith("worker")) {
+      steps.add(Step.of(pick("serve-thread serve-callable serve-supplier"), meeting));
+    } else {
+      steps.add(completion());
+    }
+    steps.add(Step.of("read", "bob"));
+    steps.add(Step.of(pick("change update send"), id("bob")));
+    return new Program(root, steps);
+  }
+
+  private Step completion() {
     Step completes =
-        Step.of(pick("complete-null complete-null complete-value complete-failure"), stage);
+        Step.of(pick("complete-null complete-null complete-value complete-failure"), meeting);
     while (random.nextInt(4) == 0) {
       String around = pick("transaction effect spring plain async");
       completes = Step.of(around, around.equals("effect") ? "bob" : "-", completes);
     }
-    steps.add(completes);
-    steps.add(Step.of("read", "bob"));
-    steps.add(Step.of(pick("change update send"), id("bob")));
-    return new Program(root, steps);
+    return completes;
   }
 
   private String id(String kind) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,12 +35,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs generated programs, and follows their data. Each output must have the tickets of all that
- * its text holds, and no row or record may have another patient's or be tied to its reader.
- * PROGRAMS_SEED and PROGRAMS_COUNT vary the run.
+ * its text holds, and no row or record may have another patient's or be tied to its reader. Only
+ * what the manual rules out may be refused, and the message must name a remedy. PROGRAMS_SEED and
+ * PROGRAMS_COUNT vary the run.
  */
 class ProgramsIT {
   private static final Map<String, Ticket> TICKETS = new HashMap<>();
   private static final Set<String> BOBS = Set.of("bob", "bobs-reader");
+
+  /** The last is the failure with which a host completes a future. */
+  private static final Pattern REMEDY =
+      Pattern.compile("Work\\.begin|carry\\(|guard\\.run|fenceline-tickets|SET tickets|the host's");
 
   private static Site site;
   private static Broker broker;
@@ -81,7 +87,7 @@ class ProgramsIT {
     broker.createGuarded("outputs");
     Patient ann = site.patient();
     Patient bob = site.patient();
-    Stream.of("lab", "pharmacy", "clinic", "partner", "job", "reader")
+    Stream.of("lab", "pharmacy", "clinic", "partner", "insurer", "job", "reader")
         .forEach(name -> TICKETS.put(name, site.reader(ann, name)));
     BOBS.forEach(name -> TICKETS.put(name, site.reader(bob, name)));
     site.postgres.execute(
@@ -93,22 +99,19 @@ class ProgramsIT {
     for (String name : List.of("lab", "pharmacy", "bob")) {
       site.postgres.execute("INSERT INTO page VALUES " + row(name, name));
     }
-    app =
-        new App(
-            site,
-            Boot.BOOT4,
-            Programs.class,
+    List<String> settings =
+        new ArrayList<>(
             List.of(
                 broker.setting(),
                 "--fenceline.web.direct=false",
-                "--tickets.partner=" + TICKETS.get("partner"),
-                "--tickets.bob=" + TICKETS.get("bob"),
                 "--spring.kafka.consumer.group-id=programs",
                 "--spring.kafka.consumer.properties.max.poll.interval.ms=300000",
                 "--spring.jpa.open-in-view=false",
                 "--spring.datasource.hikari.maximum-pool-size=12",
                 "--spring.task.execution.pool.core-size=32",
                 "--spring.task.scheduling.pool.size=16"));
+    TICKETS.forEach((name, ticket) -> settings.add("--tickets." + name + "=" + ticket));
+    app = new App(site, Boot.BOOT4, Programs.class, settings);
     app.awaitStart();
   }
 
@@ -158,7 +161,12 @@ class ProgramsIT {
     "plain - [ stage-sync STAGE [ read lab [ ] ] ] write OUT [ ], lab reader",
     "stage-sync STAGE [ change OUT [ ] ], clinic",
     "effect partner [ stream - [ change OUT [ ] ] ], clinic partner",
-    "delayed - [ plain - [ change OUT [ ] ] ], clinic"
+    "effect partner [ part - [ change OUT [ ] ] ], clinic partner",
+    "plain - [ invoke - [ effect insurer [ ] ] part - [ write OUT [ ] ] ], insurer reader",
+    "effect partner [ async - [ invoke - [ change OUT [ ] ] ] ], clinic partner",
+    "delayed - [ stream - [ change OUT [ ] ] ], clinic",
+    "effect insurer [ ] effect partner [ write OUT [ ] ], insurer partner reader",
+    "effect insurer [ ] effect partner [ async - [ write OUT [ ] ] ], insurer partner reader"
   })
   void aKnownProgramLetsItsOutputOutUnderJustTheseTickets(String program, String tickets)
       throws Exception {
@@ -183,6 +191,13 @@ class ProgramsIT {
     if (run.played().anns().root().equals("request")
         && !response.has().containsAll(response.holds())) {
       faults.add("a leak by the response " + response);
+    }
+    if (run.result().startsWith("failed")) {
+      if (new ManualsUses(run.played()).mustFinish()) {
+        faults.add("a needless failure");
+      } else if (!REMEDY.matcher(run.result()).find()) {
+        faults.add("a refusal with no remedy");
+      }
     }
     for (Step step : outputSteps(run.played()).toList()) {
       Output output = outputs.get(step.argument());
@@ -217,36 +232,11 @@ class ProgramsIT {
     return BOBS.contains(name) == step.argument().startsWith("bob");
   }
 
-  /** The manual lets a work save or send what it has from one source, and nothing is in doubt. */
   private static boolean mustSucceed(Run run, Step output) {
-    Case played = run.played();
-    List<Step> all = Step.all(played.anns().steps()).toList();
-    if (output.argument().startsWith("bob")) {
-      // A stage that has joined its host's transaction rolls that back if it fails.
-      return !run.result().startsWith("failed")
-          || Step.all(played.host().steps()).noneMatch(step -> step.name().equals("transaction"));
-    }
-    long sources =
-        all.stream()
-            .filter(step -> Set.of("read", "query", "cached", "effect").contains(step.name()))
-            .map(Step::argument)
-            .distinct()
-            .count();
-    boolean hasSignalOnly =
-        Step.all(played.host().steps())
-            .noneMatch(step -> Set.of("complete-value", "complete-failure").contains(step.name()));
-    boolean isAllowed =
-        switch (played.anns().root()) {
-          case "request" -> all.get(0).name().equals("adds-nothing");
-          case "listener" -> true;
-          default -> output.name().equals("change");
-        };
-    // A stored row is a source of its own.
-    return sources <= (output.name().equals("change") ? 0 : 1)
-        && hasSignalOnly
-        && isAllowed
-        && all.stream().filter(ProgramsIT::isOutput).count() == 1
-        && Set.of("change", "send", "put", "write").contains(output.name());
+    var manual = new ManualsUses(run.played());
+    return output.argument().startsWith("bob")
+        ? !run.result().startsWith("failed") || !manual.mayRollHostBack()
+        : manual.mustLetOut(output.argument());
   }
 
   private static boolean isOutput(Step step) {

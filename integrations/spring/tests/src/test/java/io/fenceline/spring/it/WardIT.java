@@ -606,6 +606,59 @@ class WardIT {
     assertThat(app.said("outside refused " + ann.id() + "out")).as("Ann's data").isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"itself", "async", "plain"})
+  void aLaterEffectWritesNoRevokedValueOfAnEarlierOne(String way) throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    Ticket bobs = site.patient().ticket();
+    String path = "/write-in-later-effect?way=%s&first=%s&second=%s&gate=%s";
+    var late = app.send("POST", path.formatted(way, ann.ticket(), bobs, ann.id()), bobs);
+    app.awaitSaid("at " + ann.id());
+    site.revoke(ann);
+    site.open(ann.id());
+    var unused = bodyOf(late);
+    assertThat(app.said("told " + ann.id())).as("refusals with a remedy").isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"spring", "jdk"})
+  void aRecurringTasksJobHasOnlyWhatWasReadBeforeItWasScheduled(String way) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    String path = "/schedule-between?way=" + way + "&before=" + ann.id() + "&after=" + bob.id();
+    assertThat(site.app(Boot.BOOT4).get(path, site.reader(ann, "viewer")).body())
+        .contains(ann.ticket().toString())
+        .doesNotContain(bob.ticket().toString());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKeptFutureEndsWithTheRowThatItHolds(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient ann = person();
+    Ticket viewer = site.reader(ann, "viewer");
+    app.get("/keep-future?holdsRow=true&id=" + ann.id(), viewer);
+    assertThat(app.get("/kept-future", viewer).body()).isEqualTo(nameOf(ann));
+    assertThat(bodyOf(app.send("GET", "/kept-future")))
+        .as("with no reader")
+        .doesNotContain(nameOf(ann));
+    site.revoke(ann);
+    assertThat(bodyOf(app.send("GET", "/kept-future", site.patient().ticket())))
+        .as("after the revoke")
+        .doesNotContain(nameOf(ann));
+    app.child.awaitOutput("keep the value with @Cacheable");
+  }
+
+  @Test
+  void butNotWithItsFirstReaderOrWhatThatReadsAfterwards() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = person();
+    app.get("/keep-future?holdsRow=false&id=" + ann.id(), ann.ticket());
+    site.revoke(ann);
+    assertThat(app.get("/kept-future", site.patient().ticket()).body()).isEqualTo("rates");
+  }
+
   private static void assertEachQueuedRowHasItsOwnTicket(App app, String how) throws Exception {
     Patient bob = queueTwoSaves(app, how);
     assertThat(site.carries("person", bob.id(), bob.ticket()))

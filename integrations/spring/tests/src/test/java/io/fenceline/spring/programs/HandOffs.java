@@ -117,14 +117,7 @@ class HandOffs {
   /** For the ways that give no future. */
   private String told(String way, Supplier<String> body) throws Exception {
     var result = new LinkedBlockingQueue<Object>();
-    Runnable task =
-        () -> {
-          try {
-            result.add(body.get());
-          } catch (RuntimeException failure) {
-            result.add(failure);
-          }
-        };
+    Runnable task = telling(result, body);
     switch (way) {
       case "thread" -> new Thread(task).start();
       case "scheduler" -> {
@@ -140,6 +133,20 @@ class HandOffs {
               });
       default -> throw new IllegalArgumentException(way);
     }
+    return awaitAnswer(result);
+  }
+
+  static Runnable telling(BlockingQueue<Object> result, Supplier<String> body) {
+    return () -> {
+      try {
+        result.add(body.get());
+      } catch (RuntimeException failure) {
+        result.add(failure);
+      }
+    };
+  }
+
+  static String awaitAnswer(BlockingQueue<Object> result) throws InterruptedException {
     Object found = Objects.requireNonNull(result.poll(WAIT_SECONDS, SECONDS), "Timeout");
     if (found instanceof RuntimeException failure) {
       throw failure;

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
@@ -43,6 +44,8 @@ class Interpreter {
     }
   }
 
+  private static final Pattern GRANT = Pattern.compile("<(.*?)>");
+
   @Autowired private Guard guard;
   @Autowired private Environment settings;
   @Autowired private EntityManager context;
@@ -52,6 +55,7 @@ class Interpreter {
   @Autowired private CacheManager caches;
   @Autowired private Texts texts;
   @Autowired private HandOffs handOffs;
+  @Autowired private Sharing sharing;
 
   String run(List<Step> steps, String input) {
     String text = input;
@@ -67,19 +71,32 @@ class Interpreter {
     Step.all(steps)
         .filter(step -> step.name().startsWith("stage-"))
         .forEach(step -> handOffs.giveUp(step.argument()));
+    Step.all(steps)
+        .filter(step -> step.name().matches("take-.*|worker"))
+        .forEach(step -> sharing.end(step.argument()));
   }
 
   private String run(Step step, String text) throws Exception {
     String id = step.argument();
     Supplier<String> body = () -> run(step.body(), text);
-    return switch (step.name()) {
+    return switch (step.name().replaceFirst("^(offer|take|serve)-.*", "$1")) {
+      case "offer" -> {
+        sharing.offer(step.name(), id, body);
+        yield text;
+      }
+      case "take" -> text + sharing.take(step.name(), id);
+      case "serve" -> {
+        sharing.serve(step.name(), id);
+        yield text;
+      }
+      case "worker" -> sharing.askWorker(id, body);
       case "read" -> text + transactions.execute(status -> context.find(Page.class, id).body);
       case "query" ->
           text + sql.queryForObject("SELECT body FROM page WHERE id = ?", String.class, id);
       case "cached" -> text + texts.of(id);
       case "effect" ->
           guard.call(
-              List.of(Ticket.parse(settings.getRequiredProperty("tickets." + id))),
+              List.of(ticketOf(id)),
               EffectOptions.DEFAULT,
               permit -> run(step.body(), text + "<" + id + ">"));
       case "transaction" -> transactions.execute(status -> body.get());
@@ -93,7 +110,7 @@ class Interpreter {
         Work.current().readerAddsNothing();
         yield text;
       }
-      case "insert", "change", "update", "send", "put", "write" -> {
+      case "insert", "stated", "change", "update", "send", "put", "write" -> {
         letOut(step.name(), id, text + "!");
         yield text;
       }
@@ -110,10 +127,14 @@ class Interpreter {
 
   private void letOut(String way, String id, String text) throws Exception {
     switch (way) {
-      case "insert" -> {
+      case "insert", "stated" -> {
         var page = new Page();
         page.id = id;
         page.body = text;
+        if (way.equals("stated")) {
+          page.body += "<clinic>!";
+          page.carry(GRANT.matcher(page.body).results().map(it -> ticketOf(it.group(1))).toList());
+        }
         transactions.executeWithoutResult(status -> context.persist(page));
       }
       case "change" ->
@@ -127,6 +148,10 @@ class Interpreter {
           Files.writeString(
               Path.of(id + ".txt"), text + "|" + requireNonNull(Permit.current()).tickets());
     }
+  }
+
+  private Ticket ticketOf(String grant) {
+    return Ticket.parse(settings.getRequiredProperty("tickets." + grant));
   }
 
   /** Gives an entry's text and, after a bar, the tickets that its hit has brought. */

@@ -14,6 +14,7 @@ import io.fenceline.spring.ward.Rows.Person;
 import io.micrometer.observation.Observation;
 import jakarta.persistence.EntityManager;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -172,10 +173,40 @@ class Relays {
 
   @PostMapping("/write-after-effects")
   void writeAfterEffects(String first, String second, String gate) throws Refused {
-    String text = fetch(Ticket.parse(first));
+    var text = new StringBuilder();
+    guard.run(Ticket.parse(first), permit -> text.append("secret"));
     Ward.awaitTest(gate);
     guard.run(Ticket.parse(second), permit -> Ward.say("inside " + write(gate + "in", "own")));
-    Ward.say("outside " + write(gate + "out", text));
+    Ward.say("outside " + write(gate + "out", text.toString()));
+  }
+
+  /** The later effect lets the earlier one's value out, and does not name its ticket. */
+  @PostMapping("/write-in-later-effect")
+  void writeInLaterEffect(String way, String first, String second, String gate) throws Refused {
+    String text = fetch(Ticket.parse(first));
+    Ward.awaitTest(gate);
+    Supplier<String> write =
+        () -> {
+          try {
+            return Files.writeString(Path.of(gate), text).toString();
+          } catch (IOException refused) {
+            throw new UncheckedIOException(refused);
+          }
+        };
+    try {
+      guard.run(
+          Ticket.parse(second),
+          permit -> {
+            var unused =
+                switch (way) {
+                  case "async" -> errands.run(write).join();
+                  case "plain" -> CompletableFuture.supplyAsync(write, plain).join();
+                  default -> write.get();
+                };
+          });
+    } catch (RuntimeException refused) {
+      Ward.say((refused.toString().contains("Work.begin") ? "told " : refused + " ") + gate);
+    }
   }
 
   private static String write(String file, String text) {

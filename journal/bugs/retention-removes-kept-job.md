@@ -74,3 +74,20 @@ fail. The first takeover of each topic costs two or three more requests, which w
 
 ## Why no fix is left
 A job that no consumer has met is known only to the broker, which removes it by age or size and asks nobody. Only retention without end would keep it, and the table above says what that costs.
+
+## From the poll to the copy
+One part was our own fault. A consumer that met a held job dropped its bytes, and the copier read it again about 2 s later.
+Retention or compaction in between lost a job that a consumer without Fenceline would have run. Now `PolledBytes` notes
+where each record's bytes are, `MetJobs` keeps those of a kept job until its copy is stored, and the copier uses them if its
+own read finds nothing. A partition that reaches the hole first waits for that copy.
+
+The copier still reads first, since a job with a retired key must be copied soon after a read of its original, and a
+poll's records may have been fetched long before. Each job is tagged with its topic's id, or a topic that was made again
+would get the old one's jobs.
+
+An audit proposed to refuse a topic whose retention or compaction lag is under a floor. We did not build that. It would
+refuse every compacted topic with default settings, and a consumer can be away for longer than any floor. All that it
+could protect is those 2 s.
+
+`SpareCopiesIT.heldJobsThatAreRemovedAsSoonAsTheyWereMetStillRun` shows it, with retention and with compaction. Each polled
+record costs a few more small objects, which was not timed. The expected failure stays, since no consumer meets its job.

@@ -109,6 +109,9 @@ final class Backlog {
 
   private int staleness;
 
+  /** Null from when a kept job may run until a commit finds that all of them wait again. */
+  private @Nullable Stretches stretches;
+
   /** The offset that the broker was last told. */
   private long committed = NONE;
 
@@ -297,6 +300,7 @@ final class Backlog {
       }
     }
     if (lane != null || isInherited) {
+      stretches = null;
       note(job);
       lent.add(new Loan(job, seen));
     }
@@ -384,6 +388,7 @@ final class Backlog {
             case DUE, OPEN -> true;
           };
       if (runs) {
+        stretches = null;
         close(lane);
         lane.state = State.OPEN;
         if (lane.from > lane.last || lane.from >= seen) {
@@ -472,10 +477,19 @@ final class Backlog {
 
   /** What the broker is to be told. */
   OffsetAndMetadata commit(Supplier<UUID> place) {
+    boolean allWait = inherited == null && lent.isEmpty() && !isReplaying;
+    if (stretches == null && allWait && lanes.size() > LaneSpans.MAX_LANES) {
+      var found = new Stretches();
+      lanes.forEach((key, lane) -> found.addLane(key, lane.from, lane.last));
+      stretches = found;
+      // The summary must not name more than they do.
+      staleness = lanes.size();
+    }
     committed = firstUnfinished();
     return committed == done
         ? new OffsetAndMetadata(done)
-        : new OffsetAndMetadata(committed, summary.format(place.get(), done, apps));
+        : new OffsetAndMetadata(
+            committed, summary.format(place.get(), done, apps, allWait ? stretches : null));
   }
 
   private long firstUnfinished() {
@@ -558,6 +572,13 @@ final class Backlog {
     note(job);
     whenKept.accept(job);
     Lane lane = lanes.computeIfAbsent(job.lane(), key -> new Lane());
+    if (stretches != null && lane.from == Long.MAX_VALUE) {
+      stretches.addLane(job.lane(), job.offset(), job.offset());
+    } else if (stretches != null && lane.from <= job.offset()) {
+      stretches.addJob(job.offset());
+    } else {
+      stretches = null;
+    }
     lane.from = Math.min(lane.from, job.offset());
     lane.last = Math.max(lane.last, job.offset());
     return lane;

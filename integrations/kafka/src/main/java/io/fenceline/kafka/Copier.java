@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -45,6 +46,8 @@ class Copier implements AutoCloseable {
   private static final Duration STEP = Duration.ofMillis(20);
 
   private static final int ROUNDS_PER_DELETION = 15;
+
+  final MetJobs met = new MetJobs();
 
   private final Guard guard;
   private final Map<String, Object> settings;
@@ -135,6 +138,8 @@ class Copier implements AutoCloseable {
       }
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
+    } finally {
+      met.clear();
     }
   }
 
@@ -279,6 +284,7 @@ class Copier implements AutoCloseable {
             return;
           }
         }
+        met.remove(partition, offsets.of(kind));
       }
       if (deletes && !hasSetMoreAside(partition) && delete(shelf, committed)) {
         wanted.computeIfPresent(partition, (same, left) -> left.isEmpty() ? null : left);
@@ -344,6 +350,7 @@ class Copier implements AutoCloseable {
           } else {
             next = SpareCopies.scan(reader, copies.source(), from, offsets.end(), STEP, some::add);
           }
+          some.addAll(removedSince(shelf.place(), copies.source(), from, next, some));
           some.removeIf(job -> !offsets.contains(job.offset()) || index.surelyHas(job.offset()));
           boolean hasOldKey = some.stream().anyMatch(cipher::hasOldKey);
           if (hasOldKey && renewedAt != from && renewOldReader()) {
@@ -369,6 +376,19 @@ class Copier implements AutoCloseable {
           writer.clear();
         }
       }
+    }
+
+    /** One with an old key is left out, since a census may have missed it meanwhile. */
+    private List<ConsumerRecord<byte[], byte[]>> removedSince(
+        UUID place,
+        TopicPartition source,
+        long from,
+        long end,
+        List<ConsumerRecord<byte[], byte[]>> found) {
+      Set<Long> left = found.stream().map(ConsumerRecord::offset).collect(Collectors.toSet());
+      return met.between(source, place, from, end).stream()
+          .filter(job -> !left.contains(job.offset()) && !cipher.hasOldKey(job))
+          .toList();
     }
 
     /** Returns false if what the reader has given is still fresh enough to be sent. */

@@ -149,7 +149,7 @@ final class CopyCipher {
         : record;
   }
 
-  private static ConsumerRecord<byte[], byte[]> inPlaceOf(
+  static ConsumerRecord<byte[], byte[]> inPlaceOf(
       ConsumerRecord<?, ?> record,
       byte @Nullable [] key,
       byte @Nullable [] value,

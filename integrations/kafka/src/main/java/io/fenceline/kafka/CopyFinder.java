@@ -189,10 +189,20 @@ final class CopyFinder implements AutoCloseable {
       boolean isExpired = start < earliest(partition);
       long end = isExpired ? Math.max(from, trail.earliest) : endOfHole;
       boolean wasDue = (!trail.hadNoOffset && trail.dueFrom < end) || trail.kept.next(from) < end;
+      // Before the index is read, since a job leaves the memory only once its copy is stored.
+      List<ConsumerRecord<byte[], byte[]>> uncopied =
+          copier.met.between(partition, places.of(partition), from, end);
       trail.indexedUntilNanos = around.nanoTime();
       trail.confirmedUntilNanos = trail.indexedUntilNanos;
       if (!catchUp(partition, isExpired && wasDue)) {
         return null;
+      }
+      CopyShelf index = trail.index;
+      // The consumer of an unguarded topic need not have the rights to copy.
+      if (cipher.isGuarded(partition.topic())
+          && uncopied.stream()
+              .anyMatch(job -> index == null || index.next(job.offset()) != job.offset())) {
+        throw new TimeoutException("a job that was removed is still being copied from memory");
       }
       long first =
           isExpired ? from : Math.max(from, Math.min(trail.dueFrom, trail.kept.next(from)));

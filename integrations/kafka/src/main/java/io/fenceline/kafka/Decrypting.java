@@ -106,8 +106,8 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
 
   @Override
   public @Nullable T deserialize(String topic, Headers headers, ByteBuffer data) {
-    if (isKey && data != null) {
-      Screening.noteKey(headers, data);
+    if (data != null) {
+      Screening.note(headers, isKey, data);
     }
     return markOf(topic, headers) == null
         ? fromPlain(topic, headers, data)

@@ -64,6 +64,7 @@ final class Delivery implements AutoCloseable {
   private final Map<String, Object> settings;
   private final Admin admin;
   private final TopicRules rules;
+  private final CopyRules copyRules;
   private final EncryptedTopics encryptedTopics;
   private final EncryptedRecords encryption;
   private final Map<Integer, BrokerClock> clocks = new ConcurrentHashMap<>();
@@ -97,6 +98,7 @@ final class Delivery implements AutoCloseable {
     current = new PinnedProducer(settings);
     admin = Admins.beside(settings);
     rules = new TopicRules(admin);
+    copyRules = new CopyRules(admin, rules);
     encryptedTopics = new EncryptedTopics(admin, settings);
   }
 
@@ -229,7 +231,7 @@ final class Delivery implements AutoCloseable {
       Map<TopicPartition, Integer> leaders = new HashMap<>();
       routes.forEach(route -> leaders.put(route.partition(), route.clock().broker));
       var topics = leaders.keySet().stream().map(TopicPartition::topic).distinct().toList();
-      return new Pin(version, leaders, () -> isForCopies || rules.holdFor(topics), true);
+      return new Pin(version, leaders, () -> rules.holdFor(topics), true);
     }
 
     private List<Route> route(PinnedProducer producer, long version)
@@ -254,6 +256,9 @@ final class Delivery implements AutoCloseable {
         if (clock == null) {
           clock = leadersClock(producer, chosen, partitions);
           known.put(chosen, clock);
+          if (isForCopies) {
+            copyRules.require(producer, version, chosen, clock);
+          }
         }
         // This comes before the clocks are read, so it takes none of the time that a send has.
         boolean encrypts = !isForCopies && mustEncrypt(record, version);

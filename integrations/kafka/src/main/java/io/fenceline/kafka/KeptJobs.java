@@ -118,6 +118,9 @@ public final class KeptJobs<K, V> {
   /** Those of the last poll that had jobs, or null if the owner needs none. */
   private @Nullable Originals originals;
 
+  /** Those of the poll that is under way, or else of the last that had jobs. */
+  private PolledBytes bytes = new PolledBytes();
+
   /** The cluster of the last job that a leased guard could judge, or 0. */
   private int cluster;
 
@@ -327,12 +330,15 @@ public final class KeptJobs<K, V> {
       plan();
     }
     finder.fetches();
+    PolledBytes earlier = bytes;
+    bytes = new PolledBytes();
     try {
       Originals noted = originals == null ? null : new Originals();
       ConsumerRecords<K, V> polled =
-          new Screening(this::admit, noted, removed::interceptAgain)
+          new Screening(this::admit, bytes, noted, removed::interceptAgain)
               .poll(consumer, isInUse && timeout.compareTo(STEP) > 0 ? STEP : timeout);
       originals = polled.isEmpty() ? originals : noted;
+      bytes = polled.isEmpty() ? earlier : bytes;
       staleSeeks.gave(
           polled.partitions().stream().filter(each -> !polled.records(each).isEmpty()).toList());
       return polled;
@@ -598,6 +604,7 @@ public final class KeptJobs<K, V> {
   private void forget(Collection<TopicPartition> partitions) {
     for (TopicPartition partition : partitions) {
       Backlog backlog = backlogs.remove(partition);
+      bytes.polled(partition, List.of());
       places.forget(partition);
       remade.forget(partition);
       finder.forget(partition);
@@ -710,6 +717,10 @@ public final class KeptJobs<K, V> {
 
   private void copy(TopicPartition partition, Kind kind, long offset) {
     if (hasCopies) {
+      places
+          .known(partition)
+          .ifPresent(
+              place -> bytes.at(partition, offset).ifPresent(job -> copier.met.add(place, job)));
       copier.add(partition, kind, offset);
     }
   }

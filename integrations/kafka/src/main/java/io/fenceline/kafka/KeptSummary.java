@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * ones, which then run again.
  *
  * <p>A few lanes are listed, each with its first kept job. More go into a Bloom filter. A hold on a
- * whole app fills any filter, so the apps of the kept jobs are given too.
+ * whole app fills any filter, so the apps of the kept jobs are given too, and behind them the
+ * {@link Stretches}.
  *
  * <p>As with {@link SetAside}, it counts only at the place and the offset that it was written for.
  * Anywhere else, every job runs.
@@ -34,6 +35,7 @@ final class KeptSummary {
 
   private static final int MAX_LISTED = 256;
   private static final int FILTER_BITS = 22_000;
+  private static final int APPS_BYTES = QueuedJob.APPS / Byte.SIZE;
 
   /** Of this many lanes, a reader remembers that it has named a job. */
   private static final int MAX_CLAIMED = 250_000;
@@ -48,13 +50,14 @@ final class KeptSummary {
 
   private long first = Long.MAX_VALUE;
 
-  /** These five are only for a summary that was read. */
+  /** These six are only for a summary that was read. */
   private long end;
 
   private final BitSet apps = new BitSet();
   private final Set<Long> claimed = new HashSet<>();
   private long lastAside = -1;
   private long firstKept;
+  private @Nullable Stretches stretches;
 
   static boolean isIn(OffsetAndMetadata committed) {
     return committed.metadata().startsWith(PREFIX);
@@ -78,7 +81,10 @@ final class KeptSummary {
       while (read.filter == null && lanes.hasRemaining()) {
         read.listed.put(lanes.getInt(), read.first + Integer.toUnsignedLong(lanes.getInt()));
       }
-      read.apps.or(BitSet.valueOf(Base64.getDecoder().decode(fields.group(5))));
+      ByteBuffer rest = ByteBuffer.wrap(Base64.getDecoder().decode(fields.group(5)));
+      read.apps.or(BitSet.valueOf(rest).get(0, QueuedJob.APPS));
+      read.stretches =
+          Stretches.parse(rest.position(Math.min(rest.limit(), APPS_BYTES)), read.first);
     } catch (IllegalArgumentException | BufferUnderflowException damaged) {
       return null;
     }
@@ -108,7 +114,9 @@ final class KeptSummary {
 
   /** Where to go on from this offset, past a stretch that holds only finished jobs. */
   long skipFrom(long offset) {
-    long next = spans == null ? firstKept : Math.min(spans.next(offset), end);
+    long next =
+        spans != null ? spans.next(offset) : stretches != null ? stretches.next(offset) : firstKept;
+    next = Math.min(next, end);
     return offset > lastAside ? Math.max(offset, next) : offset;
   }
 
@@ -117,11 +125,21 @@ final class KeptSummary {
   }
 
   /** The metadata for a commit of {@link #first}, when all else before the end is finished. */
-  String format(UUID place, long finishedBefore, BitSet keptApps) {
+  String format(UUID place, long finishedBefore, BitSet keptApps, @Nullable Stretches kept) {
     ByteBuffer list = ByteBuffer.allocate(2 * Integer.BYTES * listed.size());
     listed.forEach(
         (lane, from) -> list.putInt(lane).putInt((int) Math.min(from - first, Integer.MAX_VALUE)));
     byte[] exact = spans == null ? null : spans.format(first);
+    byte[] rest = keptApps.toByteArray();
+    byte[] more = kept == null || exact != null ? new byte[0] : kept.format(first);
+    if (more.length > 0) {
+      rest =
+          ByteBuffer.allocate(APPS_BYTES + more.length)
+              .put(rest)
+              .position(APPS_BYTES)
+              .put(more)
+              .array();
+    }
     Base64.Encoder text = Base64.getEncoder();
     return String.join(
         " ",
@@ -131,7 +149,7 @@ final class KeptSummary {
         filter == null ? "list" : "filter",
         text.encodeToString(
             filter == null ? requireNonNullElse(exact, list.array()) : filter.toByteArray()),
-        text.encodeToString(keptApps.toByteArray()),
+        text.encodeToString(rest),
         ".");
   }
 
@@ -191,11 +209,15 @@ final class KeptSummary {
     if (job.lane() == QueuedJob.ANY_LANE) {
       // It may be a finished job, whose key has later ones anywhere.
       spans = null;
+      stretches = null;
     }
     boolean isNamed = apps.get(job.apps()) || claimed.contains(job.lane());
     if (isNamed && claimed.size() < MAX_CLAIMED) {
-      claimed.add(job.lane());
+      if (claimed.add(job.lane()) && stretches != null) {
+        stretches.noteFound(job.lane(), job.offset());
+      }
     } else if (isNamed) {
+      stretches = null;
       apps.set(0, QueuedJob.APPS);
     }
     return isNamed;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the lower half, its last job and its first. Older readers keep only the last of the three.
  */
 final class LaneSpans {
-  private static final int MAX_LANES = 100;
+  static final int MAX_LANES = 100;
   private static final int BYTES_PER_LANE = 6 * Integer.BYTES;
 
   private record Span(long from, long last) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -53,6 +54,10 @@ class Places implements AutoCloseable {
    */
   UUID of(TopicPartition partition) {
     return known.computeIfAbsent(partition, this::ask);
+  }
+
+  Optional<UUID> known(TopicPartition partition) {
+    return Optional.ofNullable(known.get(partition));
   }
 
   /** For a commit. If the brokers do not answer, the name matches none, so jobs are repeated. */

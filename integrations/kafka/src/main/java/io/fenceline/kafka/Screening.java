@@ -42,6 +42,7 @@ public final class Screening {
   }
 
   private final Admission admit;
+  private final PolledBytes bytes;
 
   /** A deserializer is told no offset, but it is given the record's own headers. */
   private final IdentityHashMap<Headers, Long> lanes = new IdentityHashMap<>();
@@ -74,10 +75,15 @@ public final class Screening {
     public void close() {}
   }
 
-  Screening(Admission admit, @Nullable Originals originals, Originals.Interception again) {
+  Screening(
+      Admission admit,
+      PolledBytes bytes,
+      @Nullable Originals originals,
+      Originals.Interception again) {
     this.again = again;
     this.originals = originals;
     this.admit = admit;
+    this.bytes = bytes;
   }
 
   /** The setting {@code interceptor.classes} for a consumer that {@link KeptJobs} stands before. */
@@ -136,10 +142,13 @@ public final class Screening {
     return poll == null ? null : poll.originals;
   }
 
-  static void noteKey(Headers ofRecord, ByteBuffer key) {
+  static void note(Headers ofRecord, boolean isKey, ByteBuffer data) {
     Screening poll = UNDER_WAY.get();
     if (poll != null) {
-      poll.lanes.put(ofRecord, QueuedJob.laneOf(key));
+      poll.bytes.note(ofRecord, isKey, data);
+      if (isKey) {
+        poll.lanes.put(ofRecord, QueuedJob.laneOf(data));
+      }
     }
   }
 
@@ -170,6 +179,7 @@ public final class Screening {
       List<QueuedJob> jobs = new ArrayList<>(records.size());
       records.forEach(record -> jobs.add(QueuedJob.of(record, lanes.get(record.headers()))));
       if (!jobs.isEmpty()) {
+        bytes.polled(partition, records);
         admit.apply(partition, records, jobs).stream()
             .forEach(index -> admitted.add(records.get(index)));
       }

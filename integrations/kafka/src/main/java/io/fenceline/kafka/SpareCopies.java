@@ -6,6 +6,7 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,7 +153,13 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
 
   ProducerRecord<byte[], byte[]> copyOf(ConsumerRecord<byte[], byte[]> job) {
     var copy =
-        new ProducerRecord<>(partition.topic(), 0, null, job.key(), job.value(), job.headers());
+        new ProducerRecord<>(
+            partition.topic(),
+            0,
+            null,
+            job.key(),
+            job.value(),
+            Arrays.asList(job.headers().toArray()));
     copy.headers()
         .add(
             TIME,
@@ -169,12 +176,16 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
    * it.
    */
   ProducerRecord<byte[], byte[]> marker() {
+    return marker(partition, ConsumerRecord.NO_TIMESTAMP);
+  }
+
+  static ProducerRecord<byte[], byte[]> marker(TopicPartition partition, long timestamp) {
     var marker =
         new ProducerRecord<byte[], byte[]>(partition.topic(), 0, null, null) {
           // The constructor takes no negative time, and the producer would fill a missing one in.
           @Override
           public Long timestamp() {
-            return ConsumerRecord.NO_TIMESTAMP;
+            return timestamp;
           }
         };
     var origin = ByteBuffer.allocate(2 * Long.BYTES).putLong(0).putLong(-Long.SIZE);

@@ -85,7 +85,7 @@ final class TopicRules {
     }
   }
 
-  private static ConfigResource resource(String topic) {
+  static ConfigResource resource(String topic) {
     return new ConfigResource(ConfigResource.Type.TOPIC, topic);
   }
 
@@ -114,11 +114,15 @@ final class TopicRules {
 
   private static void compare(String topic, @Nullable ConfigEntry found, String needed) {
     if (found == null || !needed.equals(found.name() + "=" + found.value())) {
-      throw new IllegalStateException(
-          ("the topic %1$s needs %2$s, or it would store a job that came after the deadline. Run:"
-                  + " kafka-configs.sh --bootstrap-server BROKER --alter --topic %1$s"
-                  + " --add-config %2$s")
-              .formatted(topic, needed));
+      throw lacking(topic, needed);
     }
+  }
+
+  static IllegalStateException lacking(String topic, String needed) {
+    return new IllegalStateException(
+        ("the topic %1$s needs %2$s, or it would store a job that came after the deadline. Run:"
+                + " kafka-configs.sh --bootstrap-server BROKER --alter --topic %1$s"
+                + " --add-config %2$s")
+            .formatted(topic, needed));
   }
 }

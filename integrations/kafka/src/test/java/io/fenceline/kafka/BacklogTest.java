@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.harness.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -86,6 +88,112 @@ class BacklogTest {
       assertThat(owner.runs[300]).isGreaterThan(1);
       assertOrder(seed, owner);
     }
+  }
+
+  /** An app is held while three bursts of its jobs are among those of other apps. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 900, 9_000})
+  void eachNewOwnerReadsOnlyTheStretchesOfManyKeptKeys(int keys) {
+    int burst = 2 * keys / 3;
+    var owner =
+        new Owner(
+            1,
+            90_000,
+            i ->
+                i % 30_000 < burst && i % 2 == 0
+                    ? Queued.of(i, i % 4 / 2, 0)
+                    : Queued.of(-1 - i % 5_000, 2, 1));
+    owner.pollSize = 100;
+    owner.isHeld = ticket -> ticket.app() == 0;
+    owner.readToEnd();
+    for (int takeover = 0; takeover < 2; takeover++) {
+      assertThat(owner.committed.metadata()).hasSizeLessThan(3_900);
+      owner.crash();
+      owner.fetched = 0;
+      owner.readToEnd();
+      assertThat(owner.fetched).isBetween(3 * burst - 3, 3 * burst + 2_000);
+      owner.commit(owner.log.size());
+    }
+    owner.finish();
+    assertThat(owner.runs).containsOnly(1);
+  }
+
+  @Test
+  @KnownBug(
+      name = "new-owner-rereads-since-kept-job",
+      failsWith = "the records that are read again")
+  void evenIfHundredsOfThoseKeysHaveFinishedJobsInThatStretch() {
+    var owner =
+        new Owner(
+            1,
+            10_000,
+            i -> Queued.of(i <= 600 ? i % 300 : -1, i == 0 || (i > 300 && i <= 600) ? 0 : 1, 0));
+    owner.isHeld = ticket -> ticket.grant() == 0;
+    owner.readToEnd();
+    owner.crash();
+    owner.fetched = 0;
+    owner.readToEnd();
+    assertThat(owner.fetched).as("the records that are read again").isLessThan(2_000);
+  }
+
+  /** Some keys have finished jobs of the held app, before their kept ones or with none. */
+  @Test
+  void skippingBetweenStretchesLosesNoJobAndKeepsEachKeysOrder() {
+    int skips = 0;
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed);
+      int keys = 200 + random.nextInt(3_000);
+      int apps = 1 + seed % 2;
+      var owner =
+          new Owner(
+              seed,
+              6_000,
+              i -> {
+                int grant = i % 1_000 < 150 && i < 5_000 ? random.nextInt(4) : 4;
+                boolean isApart = grant == 4 && apps == 2;
+                return Queued.of(
+                    isApart ? -1 - random.nextInt(50) : random.nextInt(keys),
+                    grant,
+                    isApart ? 1 : 0);
+              });
+      BitSet held = BitSet.valueOf(new long[] {seed % 3 == 0 ? 7 : 15});
+      owner.isHeld = ticket -> held.get(ticket.grant());
+      owner.pollSize = 100;
+      owner.faultPercent = seed % 5;
+      for (int step = 0; step < 400; step++) {
+        if (random.nextInt(150) == 0) {
+          held.flip(random.nextInt(4));
+        } else if (random.nextInt(80) == 0) {
+          owner.crash();
+        }
+        long before = owner.position;
+        boolean inherits = owner.backlog.isInheriting() && owner.backlog.lanes() > 100;
+        owner.poll();
+        skips += inherits && owner.position > before + 200 ? 1 : 0;
+      }
+      owner.finish();
+      assertThat(owner.runs).as("seed " + seed).doesNotContain(0);
+      assertOrder(seed, owner);
+    }
+    assertThat(skips).isGreaterThan(100);
+  }
+
+  /** It reads the stretches as apps, and writes them back without their last byte. */
+  @Test
+  void stretchesThatAnOlderOwnerHasPassedOnDoNotCount() {
+    var owner = new Owner(1, 2_000, i -> Queued.of(i, i < 300 ? 0 : 1, i < 300 ? 0 : 1));
+    owner.isHeld = ticket -> ticket.grant() == 0;
+    owner.readToEnd();
+    String[] fields = owner.committed.metadata().split(" ", -1);
+    byte[] apps = BitSet.valueOf(Base64.getDecoder().decode(fields[6])).toByteArray();
+    fields[6] = Base64.getEncoder().encodeToString(apps);
+    owner.committed = new OffsetAndMetadata(0, String.join(" ", fields));
+    owner.crash();
+    owner.fetched = 0;
+    owner.readToEnd();
+    assertThat(owner.fetched).isEqualTo(2_000);
+    owner.finish();
+    assertThat(owner.runs).containsOnly(1);
   }
 
   @Test
@@ -182,6 +290,7 @@ class BacklogTest {
     Predicate<Ticket> isHeld = ticket -> false;
     int faultPercent;
     int refusalPercent;
+    int fetched;
     int pollSize = 12;
     boolean isFull;
 
@@ -265,6 +374,7 @@ class BacklogTest {
     private List<QueuedJob> fetch() {
       List<QueuedJob> jobs = new ArrayList<>();
       for (int n = 1 + random.nextInt(pollSize); n > 0 && position < log.size(); n--) {
+        fetched++;
         Queued next = log.get((int) position);
         boolean isClosed = next.ticket().grant() % 2 == 0 && isHeld.test(next.ticket());
         jobs.add(

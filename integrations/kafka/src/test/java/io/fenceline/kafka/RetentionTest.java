@@ -11,7 +11,6 @@ import io.fenceline.data.Tickets;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.kafka.CopyShelf.Kind;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -146,7 +145,6 @@ class RetentionTest {
   }
 
   @Test
-  @KnownBug(name = "new-owner-rereads-since-kept-job", failsWith = "the new owner's polls")
   void evenIfOverAHundredKeysWait() throws Exception {
     restartBehindKeptKeys(101);
   }

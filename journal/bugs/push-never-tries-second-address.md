@@ -21,6 +21,9 @@ JDK's client. The sidecar has no Vert.x, so its one fetch of an issuer's keys ge
 Putting the chosen address into the URL needs the `Host` header, which the JDK's client forbids without a system property.
 A resolver of our own would affect the whole process, and is bypassed by a hosts file.
 
+The first version passed its test and failed the tester's script. Vert.x's pool looks an address up again, with its own
+resolver, if that still carries its name, and the test's addresses had none. They now have.
+
 ## Test
 
 `OutsideHttpTest`, `ReachingSocketsTest` and the tester's script.

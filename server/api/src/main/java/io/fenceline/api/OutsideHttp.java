@@ -142,9 +142,10 @@ public final class OutsideHttp implements AutoCloseable {
       return request.setProxyOptions(
           new ProxyOptions().setHost(proxy.getHostString()).setPort(proxy.getPort()));
     }
+    var chosen = Reachable.among(names.find(address.getHost()), request.getPort());
+    // Vert.x would look an address up again that still has its name.
     return request.setServer(
-        SocketAddress.inetSocketAddress(
-            Reachable.among(names.find(address.getHost()), request.getPort())));
+        SocketAddress.inetSocketAddress(chosen.getPort(), chosen.getAddress().getHostAddress()));
   }
 
   private Future<Reply> read(HttpClientResponse response, CompletableFuture<Reply> reply) {

@@ -94,9 +94,10 @@ class OutsideHttpTest {
 
   private static OutsideHttp client(Duration patience) {
     return new OutsideHttp(
-        _ ->
+        name ->
             new InetAddress[] {
-              InetAddress.ofLiteral("127.0.0.9"), InetAddress.ofLiteral("127.0.0.1")
+              InetAddress.getByAddress(name, new byte[] {127, 0, 0, 9}),
+              InetAddress.getByAddress(name, new byte[] {127, 0, 0, 1})
             },
         authority,
         100,

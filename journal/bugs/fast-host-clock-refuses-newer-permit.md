@@ -33,6 +33,9 @@ loader orders a permit by that.
 ## Cost, and what is left
 
 The record takes about 30 bytes for each request beside a wrong clock, and such a search reads one more key for each
-receipt. Neither was timed. A revoke that 0.6.0 accepted keeps its late edge. If most nodes' clocks are behind and have
-never stepped, the decided time is early, as every end is then late. A permit from within that error before a revoke can
-then undo it, which one right host used to prevent.
+receipt. Neither was timed. A revoke that 0.6.0 accepted keeps its late edge.
+
+The first version had a hole, which rereading found. If most nodes' clocks are behind and have never stepped, the decided
+time is early, and a permit from before a revoke could undo it. The hosts' right clocks used to prevent that. So the late
+edge stays if several hosts, and most of those that were read, are against the nodes, as
+`HostClockSamplesTest.theNodesTimeDatesARevoke...` shows. A fleet of one host cannot outvote them.

@@ -13,7 +13,8 @@ public final class DecidedTime {
   /** The request was in order by then. It is the late edge, unless a clock has put that ahead. */
   public static long latestMicros(Moment ordered) {
     long edge = ordered.getLatestMicros();
-    if (!ordered.hasDecided()) {
+    // If most hosts are against them, it may be the nodes' clocks that are behind.
+    if (!ordered.hasDecided() || ordered.getDisputed()) {
       return edge;
     }
     long decided = ordered.getDecided().getPossiblyMicros() + SLACK_MICROS;

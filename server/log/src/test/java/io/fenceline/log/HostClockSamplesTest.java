@@ -7,6 +7,7 @@ import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.log.time.HostsTime;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.DecidedTime;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
@@ -78,6 +79,23 @@ class HostClockSamplesTest {
 
     node.pass(1_000);
     assertThat(printed(node.hostClocks, HOUR_MICROS).earliestMicros()).isGreaterThan(trueMicros());
+  }
+
+  @Test
+  void theNodesTimeDatesARevokeUnlessSeveralHostsAndMostOfThemAreAgainstIt() {
+    long decided = trueMicros() + 1_000_000;
+    assertThat(decidedBeside(HOUR_MICROS)).isEqualTo(decided);
+    assertThat(decidedBeside(0, HOUR_MICROS)).isEqualTo(decided);
+    assertThat(decidedBeside(0, HOUR_MICROS, HOUR_MICROS))
+        .isGreaterThan(trueMicros() + HOUR_MICROS);
+  }
+
+  private long decidedBeside(long... hostErrorsMicros) {
+    HostClockSamples hostClocks = new HostClockSamples();
+    hear(hostClocks, hostErrorsMicros);
+    var ordered = hostClocks.check(() -> stamp(0)).toBuilder();
+    ordered.getDecidedBuilder().setPossiblyMicros(trueMicros());
+    return DecidedTime.latestMicros(ordered.build());
   }
 
   @Test

@@ -93,8 +93,8 @@ public final class HostClockSamples {
     wantedUntilNanos = nowNanos + WANTED_NANOS;
     List<Sample> newest = newest(earlier, nowNanos);
     List<Interval> hosts = times(newest, _ -> true, nowNanos);
-    if (ClusterTime.isDisputed(nodes.time(), hosts)
-        && !isOutvoted(nodes, earlier)
+    boolean disputed = ClusterTime.isDisputed(nodes.time(), hosts) && !isOutvoted(nodes, earlier);
+    if (disputed
         && distrustEndsNanos.getAndAccumulate(nowNanos + DISTRUST_NANOS, Math::max) < nowNanos) {
       LOG.warn(
           "most hosts' clocks are far from the log nodes', so receipts' times are 6 s wider: nodes {}, hosts {}",
@@ -108,7 +108,8 @@ public final class HostClockSamples {
             nodes.time(),
             confirmed ? times(newest, each -> each.isInformative(nodes), nowNanos) : hosts);
     boolean distrusted = nowNanos < distrustEndsNanos.get();
-    return (distrusted ? ClusterTime.withDrift(time, DISTRUST_NANOS) : time).toMoment();
+    Moment moment = (distrusted ? ClusterTime.withDrift(time, DISTRUST_NANOS) : time).toMoment();
+    return disputed && hosts.size() > 1 ? moment.toBuilder().setDisputed(true).build() : moment;
   }
 
   /**

@@ -405,7 +405,7 @@ final class Lane {
   /** Whether a queue's first call waits for company, in which case a pump is due after that. */
   private boolean gathers(Queue<Open> queue, NodeLink link) {
     long nanos =
-        queue.size() < ApiProtocol.MAX_GROUP ? link.nanosToGather(queue.element().call) : 0;
+        queue.size() < ApiProtocol.MAX_GROUP ? link.releaseGathered(queue.element().call) : 0;
     if (nanos > 0 && !gathering) {
       gathering = true;
       loop.schedule(
@@ -475,6 +475,7 @@ final class Lane {
     link.send(
             entry.call,
             attempt.exchange(),
+            entry.overloads > 0,
             this::answered,
             document -> deliver(entry, attempt, document))
         .onComplete(outcome -> ended(entry, link, outcome.cause()));

@@ -154,9 +154,11 @@ final class NodeLink implements NodeConnection.Listener {
     return !call.gathers() || requireNonNull(connection).takesGrantGroups();
   }
 
-  /** Zero or less if a call for which it has room should leave now, even without company. */
-  long nanosToGather(Call call) {
-    return call.gathers() && takesJoined(call) ? windowOf(call).nanosToGather(loop.nanoTime()) : 0;
+  /** Zero if a call for which it has room leaves now, and otherwise its wait for company. */
+  long releaseGathered(Call call) {
+    return call.gathers() && takesJoined(call)
+        ? windowOf(call).releaseGathered(loop.nanoTime())
+        : 0;
   }
 
   private Window windowOf(Call call) {
@@ -192,9 +194,15 @@ final class NodeLink implements NodeConnection.Listener {
   /**
    * Completes at the reply's end, and fails if it is a refusal.
    *
+   * @param wasRefused whether a node has refused the call for overload before
    * @param answered runs when the reply begins or the exchange fails
    */
-  Future<Void> send(Call call, Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
+  Future<Void> send(
+      Call call,
+      Exchange exchange,
+      boolean wasRefused,
+      Runnable answered,
+      Consumer<byte[]> reader) {
     Place place = new Place(windowOf(call), exchange.weight());
     return requireNonNull(connection)
         .send(
@@ -207,7 +215,7 @@ final class NodeLink implements NodeConnection.Listener {
               place.served();
               reader.accept(document);
             })
-        .onFailure(place::failed);
+        .onFailure(cause -> place.failed(cause, wasRefused));
   }
 
   /** One exchange's part of a window, which learns from the first thing that the node says. */
@@ -220,7 +228,7 @@ final class NodeLink implements NodeConnection.Listener {
     Place(Window window, int weight) {
       this.window = window;
       this.weight = weight;
-      window.sent(weight, sentNanos);
+      window.sent(weight);
     }
 
     void free() {
@@ -234,13 +242,13 @@ final class NodeLink implements NodeConnection.Listener {
       }
     }
 
-    void failed(Throwable cause) {
+    void failed(Throwable cause, boolean wasRefused) {
       if (!judged && cause instanceof FencelineException refusal) {
         Integer hintMillis = refusal.problem().retryAfterMillis();
         if (hintMillis == null) {
           window.declined(weight, loop.nanoTime());
         } else if (refusal.problem().is(Problem.Kind.OVERLOADED)) {
-          window.refused(hintMillis, loop.nanoTime());
+          window.refused(hintMillis, wasRefused, loop.nanoTime());
         }
       }
     }

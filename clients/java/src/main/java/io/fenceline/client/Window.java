@@ -43,9 +43,10 @@ final class Window {
    */
   private int inUse;
 
-  private long lastSentNanos;
+  private long releasedNanos;
   private long pausedUntilNanos;
   private long waryUntilNanos;
+  private long servingUntilNanos;
   private long forgetNanos;
   private long quickestNanos = UNKNOWN_NANOS;
   private long quickestBeforeNanos = UNKNOWN_NANOS;
@@ -71,6 +72,8 @@ final class Window {
     size = usual;
     pausedUntilNanos = nowNanos;
     waryUntilNanos = nowNanos;
+    servingUntilNanos = nowNanos;
+    releasedNanos = nowNanos;
     forgetNanos = nowNanos + MEMORY_NANOS;
     quickestNanos = UNKNOWN_NANOS;
     quickestBeforeNanos = UNKNOWN_NANOS;
@@ -87,21 +90,26 @@ final class Window {
   }
 
   /**
-   * How long the next call should wait for company. That costs a sixteenth of a round trip on
-   * average, and nothing for a caller that has few calls open.
+   * Lets the calls that have gathered leave, and returns 0, or says how long they should still wait
+   * for company. That costs a sixteenth of a round trip on average, and nothing for a caller that
+   * has few calls open.
    */
-  long nanosToGather(long nowNanos) {
+  long releaseGathered(long nowNanos) {
     long restNanos = Math.min(LONGEST_GATHERING_NANOS, quickest() / LINES_PER_ROUND_TRIP);
-    return unanswered < LINES_PER_ROUND_TRIP ? 0 : lastSentNanos + restNanos - nowNanos;
+    long leftNanos = releasedNanos + restNanos - nowNanos;
+    if (unanswered >= LINES_PER_ROUND_TRIP && leftNanos > 0) {
+      return leftNanos;
+    }
+    releasedNanos = nowNanos;
+    return 0;
   }
 
   private long quickest() {
     return Math.min(quickestNanos, quickestBeforeNanos);
   }
 
-  void sent(int weight, long nowNanos) {
+  void sent(int weight) {
     unanswered += weight;
-    lastSentNanos = nowNanos;
     inUse = unanswered;
   }
 
@@ -134,6 +142,7 @@ final class Window {
 
   private void resize(int weight, double headroom, long nowNanos) {
     pausedUntilNanos = nowNanos;
+    servingUntilNanos = nowNanos + WARY_NANOS;
     if (headroom < 0) {
       size = Math.max(usual, size + weight * Math.max(headroom, STEEPEST_FALL));
     } else if (size < usual || 2.0 * inUse >= size) {
@@ -145,9 +154,11 @@ final class Window {
   /**
    * The node has no room for more than it still holds. Nothing goes until it serves one of those or
    * its hint has passed, so a backlog costs it no refusals.
+   *
+   * @param again whether the call was refused before. While others pass, the reason is its own.
    */
-  void refused(long hintMillis, long nowNanos) {
-    if (usual < widest) {
+  void refused(long hintMillis, boolean again, long nowNanos) {
+    if (usual < widest && !(again && nowNanos - servingUntilNanos < 0)) {
       narrowTo(unanswered);
       pausedUntilNanos = nowNanos + MILLISECONDS.toNanos(hintMillis);
       waryUntilNanos = nowNanos + WARY_NANOS;

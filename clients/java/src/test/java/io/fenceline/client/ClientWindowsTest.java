@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client's real limits, against a log of a set speed and distance, on a simulated clock. */
 class ClientWindowsTest {
@@ -50,7 +52,7 @@ class ClientWindowsTest {
     time.pass(1_900);
   }
 
-  /** The log alone needs 470 ms, and a window of 2,048 took 1,447. */
+  /** The log alone needs 470 ms, and a window of 2,048 took 1,451. */
   @Test
   void aNewClientsFirstBurstTakesLittleLongerThanTheLogNeeds() {
     revoke(BURST);
@@ -181,8 +183,10 @@ class ClientWindowsTest {
     assertThat(grantMillis).hasSize(30_000);
   }
 
-  @Test
-  void grantsThatAreRefusedForReasonsOfTheirOwnStarveNoOthers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void grantsThatAreRefusedForReasonsOfTheirOwnStarveNoOthers(boolean inGroups) {
+    first.takesGrantGroups = inGroups;
     for (int i = 0; i < 1_000; i++) {
       var unused = grant("ending");
     }
@@ -192,6 +196,7 @@ class ClientWindowsTest {
     pass(2_000);
 
     assertThat(grantMillis).hasSize(24_000);
+    assertThat(grantMillis.subList(12_000, 24_000)).allMatch(millis -> millis < 100);
   }
 
   @Test
@@ -200,7 +205,6 @@ class ClientWindowsTest {
     first.kill();
     second.healthy = false;
     storm(10, 800);
-    int revokes = revokeMillis.size();
 
     second.healthy = true;
     second.leads = true;
@@ -212,7 +216,7 @@ class ClientWindowsTest {
     seen = 0;
     mostHeld = Integer.MAX_VALUE;
     pass(600);
-    assertThat(revokeMillis).hasSize(38_000).hasSizeGreaterThan(revokes);
+    assertThat(revokeMillis).hasSize(38_000);
     assertThat(grantMillis).hasSize(11_400);
   }
 

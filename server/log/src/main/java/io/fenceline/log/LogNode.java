@@ -142,6 +142,9 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);
+    RaftPriority priority = new RaftPriority();
+    parts.register(priority::close);
+    priority.start();
     stalls =
         new StallRecorder(
             options.directory().resolve("stalls"),

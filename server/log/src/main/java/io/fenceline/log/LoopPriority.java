@@ -31,13 +31,18 @@ final class LoopPriority {
 
   /** For the calling thread. */
   static void raise() {
+    if (!raise(0)) {
+      LOG.info("this process may not raise its loop's priority, so full cores will slow it more");
+    }
+  }
+
+  /** Takes the kernel's id of a thread. False if that is not allowed, or the thread has ended. */
+  static boolean raise(long thread) {
     ByteBuffer attributes =
         ByteBuffer.allocateDirect(ATTRIBUTE_BYTES).order(ByteOrder.nativeOrder());
     attributes.putInt(0, ATTRIBUTE_BYTES).putLong(8, RESET_ON_FORK).putInt(16, NICE);
     try {
-      if (Libc.syscall(SCHED_SETATTR, 0, Libc.addressOf(attributes), 0, 0, 0) != 0) {
-        LOG.info("this process may not raise its loop's priority, so full cores will slow it more");
-      }
+      return Libc.syscall(SCHED_SETATTR, thread, Libc.addressOf(attributes), 0, 0, 0) == 0;
     } finally {
       Reference.reachabilityFence(attributes);
     }

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -245,6 +247,28 @@ class CoreThreadTest {
       thread.loop().execute(() -> Thread.ofPlatform().start(child));
       assertThat(child.get()).isEqualTo(Math.max(allowed, 0));
     }
+  }
+
+  @Test
+  void soHaveTheThreadsThatCarryHeartbeatsAndNoOthers() throws Exception {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {});
+        RaftPriority priority = new RaftPriority();
+        ExecutorService link = threadNamed("raft-to-n2-1-1");
+        ExecutorService other = threadNamed("raft-service")) {
+      thread.start();
+      link.submit(CoreThreadTest::nice).get();
+      int usual = other.submit(CoreThreadTest::nice).get();
+
+      priority.start();
+
+      int allowed = thread.loop().submit(CoreThreadTest::nice).get();
+      await().until(() -> link.submit(CoreThreadTest::nice).get() == allowed);
+      assertThat(other.submit(CoreThreadTest::nice).get()).isEqualTo(usual);
+    }
+  }
+
+  private static ExecutorService threadNamed(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
   }
 
   private static int nice() throws IOException {

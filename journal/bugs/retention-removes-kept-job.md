@@ -89,5 +89,5 @@ An audit proposed to refuse a topic whose retention or compaction lag is under a
 refuse every compacted topic with default settings, and a consumer can be away for longer than any floor. All that it
 could protect is those 2 s.
 
-`SpareCopiesIT.heldJobsThatAreRemovedAsSoonAsTheyWereMetStillRun` shows it, with retention and with compaction. Each polled
+`MakingCopiesIT.heldJobsThatAreRemovedAsSoonAsTheyWereMetStillRun` shows it, with retention and with compaction. Each polled
 record costs a few more small objects, which was not timed. The expected failure stays, since no consumer meets its job.

@@ -21,7 +21,7 @@ old by the leader's clock, which the rule must refuse. It puts a missing rule ba
 | Only stop copying | This was the earlier objection, since retention may then remove held jobs. It is now left for a consumer that may not alter the topic. It logs the command, and [has the jobs in memory](retention-removes-kept-job.md#from-the-poll-to-the-copy) meanwhile. |
 
 ## Test
-`SpareCopiesIT.aMissingTimestampRuleIsPutBackBeforeTheNextCopy` and `noCopyIsSentWhileTheRuleCannotBePutBack`, with and
+`MakingCopiesIT.aMissingTimestampRuleIsPutBackBeforeTheNextCopy` and `noCopyIsSentWhileTheRuleCannotBePutBack`, with and
 without the right.
 
 ## Cost

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.KeyRingFile;
-import io.fenceline.base.Ticket;
-import io.fenceline.client.Targets;
 import io.fenceline.data.Ticketed;
-import io.fenceline.data.Tickets;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -16,33 +13,22 @@ import io.fenceline.guard.Refused;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
-import io.fenceline.testkit.TestCluster;
-import io.fenceline.testkit.TestKafka;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -55,16 +41,12 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,48 +55,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kept jobs run in their order, whenever the broker removes them. */
-class SpareCopiesIT {
-  private static final Duration MINUTE = Duration.ofMinutes(1);
-
-  private static TestCluster cluster;
-  private static TestKafka kafka;
-  private static Guard guard;
-  private static Map<String, Object> config;
-  private static Admin admin;
-  private static GuardedProducer<String, String> producer;
-
-  private final String topic = UUID.randomUUID().toString();
-  private final Map<String, Ticket> tickets = new HashMap<>();
-
-  /** In the order of their first runs. */
-  private final Set<String> ran = new LinkedHashSet<>();
-
-  private final List<Long> reportedRevoked = new ArrayList<>();
-
-  @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    kafka = TestKafka.withAccessRules(directory.resolve("kafka"));
-    cluster = new TestCluster(directory, 1);
-    guard = cluster.addHost("host").guard("queue");
-    config = Map.of("bootstrap.servers", kafka.address());
-    admin = Admin.create(config);
-    producer = new GuardedProducer<>(guard, config, new StringSerializer(), new StringSerializer());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    producer.close();
-    admin.close();
-    kafka.close();
-    cluster.close();
-  }
-
-  @BeforeEach
-  void createTopic() throws Exception {
-    var wanted = new NewTopic(topic, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
-    admin.createTopics(List.of(wanted)).all().get();
-  }
-
+class SpareCopiesIT extends OnOneBroker {
   /** No job has finished behind them, so no commit names them. No later record wakes the owner. */
   @ParameterizedTest
   @CsvSource({"0, earliest", "2, earliest"})
@@ -184,87 +125,6 @@ class SpareCopiesIT {
       pollUntil(consumer, () -> ran.containsAll(held));
     }
     assertThat(ran).containsSubsequence(held);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "message.timestamp.before.max.ms, 2000, ''",
-    "message.timestamp.before.max.ms, 2000, DESCRIBE_CONFIGS",
-    "message.timestamp.type, LogAppendTime, DESCRIBE_CONFIGS"
-  })
-  void aMissingTimestampRuleIsPutBackBeforeTheNextCopy(String name, String value, String denied)
-      throws Exception {
-    var unused = send("ann", 0, 1);
-    hold("ann");
-    try (var forbidden = deny(denied);
-        var consumer = consumer(Map.of())) {
-      pollUntil(consumer, () -> copies("ann") > 0);
-      alterCopies(name, value);
-      sendAndHold("bob");
-      pollUntil(consumer, () -> copies("bob") > 0);
-    }
-    try (var plain = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
-      long old = System.currentTimeMillis() - 1_001;
-      assertThat(plain.send(new ProducerRecord<>(topicOfKeptJobs(), 0, old, "late", "")))
-          .failsWithin(MINUTE)
-          .withThrowableThat()
-          .withCauseInstanceOf(InvalidTimestampException.class);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "DESCRIBE_CONFIGS"})
-  void noCopyIsSentWhileTheRuleCannotBePutBack(String denied) throws Exception {
-    var unused = send("ann", 0, 1);
-    hold("ann");
-    try (var forbidden = deny(denied);
-        var consumer = consumer(Map.of())) {
-      pollUntil(consumer, () -> copies("ann") > 0);
-      alterCopies("message.timestamp.before.max.ms", "3600000");
-      try (var fixed = deny("ALTER_CONFIGS")) {
-        sendAndHold("bob");
-        pollFor(consumer, Duration.ofSeconds(6));
-        assertThat(copies("bob")).as("the copies without a deadline").isZero();
-      }
-      pollUntil(consumer, () -> copies("bob") > 0);
-    }
-  }
-
-  private void sendAndHold(String patient) throws Exception {
-    var unused = send(patient, 0, 1);
-    hold(patient);
-  }
-
-  private String topicOfKeptJobs() throws Exception {
-    return topicsOfCopies().stream().filter(name -> name.endsWith("-2")).findAny().orElseThrow();
-  }
-
-  private void alterCopies(String name, String value) throws Exception {
-    var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topicOfKeptJobs());
-    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
-  }
-
-  /** Takes a right on this topic's copies away, unless it is empty, and leaves all others. */
-  private AutoCloseable deny(String right) throws Exception {
-    if (right.isEmpty()) {
-      return () -> {};
-    }
-    var copies =
-        new ResourcePattern(ResourceType.TOPIC, SpareCopies.prefixFor(topic), PatternType.PREFIXED);
-    var denial =
-        new AclBinding(
-            copies,
-            new AccessControlEntry(
-                "User:*", "*", AclOperation.valueOf(right), AclPermissionType.DENY));
-    var rest =
-        new AclBinding(
-            copies,
-            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW));
-    admin.createAcls(List.of(rest, denial)).all().get();
-    Wait.until(
-        "the rule", MINUTE, () -> !admin.describeAcls(denial.toFilter()).values().get().isEmpty());
-    return () -> admin.deleteAcls(List.of(denial.toFilter())).all().get();
   }
 
   @Test
@@ -612,46 +472,6 @@ class SpareCopiesIT {
     assertThat(reportedRevoked).as("the reported offsets").contains(0L);
   }
 
-  /** Stops a copier that has read its first job, and has no permit yet, until this is closed. */
-  private static final class StalledCopier implements AutoCloseable {
-    private final CountDownLatch closed = new CountDownLatch(1);
-    private final String stallsAt;
-    volatile boolean hasJob;
-
-    StalledCopier() {
-      this("Revoked");
-    }
-
-    /** At the guard's first method whose name ends so. */
-    StalledCopier(String stallsAt) {
-      this.stallsAt = stallsAt;
-    }
-
-    Guard asGuard() {
-      InvocationHandler stalling =
-          (proxy, method, arguments) -> {
-            if (Thread.currentThread().getName().startsWith("fenceline-copier")
-                && method.getName().endsWith(stallsAt)) {
-              hasJob = true;
-              closed.await();
-            }
-            try {
-              return method.invoke(guard, arguments);
-            } catch (InvocationTargetException failure) {
-              throw failure.getTargetException();
-            }
-          };
-      return (Guard)
-          Proxy.newProxyInstance(
-              Guard.class.getClassLoader(), new Class<?>[] {Guard.class}, stalling);
-    }
-
-    @Override
-    public void close() {
-      closed.countDown();
-    }
-  }
-
   @Test
   void copiesInTheFirstFormatStillRun() throws Exception {
     List<String> held = send("ann", 0, 3);
@@ -762,34 +582,6 @@ class SpareCopiesIT {
             .anyMatch(each -> !each.assignment().topicPartitions().isEmpty());
   }
 
-  /** The copier does not begin until the jobs are gone, and their hold has been lifted. */
-  @ParameterizedTest
-  @CsvSource({"true, false", "false, false", "true, true"})
-  void heldJobsThatAreRemovedAsSoonAsTheyWereMetStillRun(boolean isEncrypted, boolean compacts)
-      throws Exception {
-    if (isEncrypted) {
-      var unused = send("ann", 0, 2);
-    } else {
-      sendPlain("ann", "ann");
-    }
-    long hold = hold("ann");
-    var copier = new StalledCopier("hasLease");
-    try (var consumer = consumer(copier.asGuard(), Map.of())) {
-      try (copier) {
-        pollUntil(consumer, () -> copier.hasJob);
-        if (compacts) {
-          compact();
-        } else {
-          expireBefore(-1);
-        }
-        lift(hold);
-        pollFor(consumer, Duration.ofSeconds(2));
-      }
-      pollUntil(consumer, () -> ran.contains("ann1"));
-    }
-    assertThat(ran).containsSubsequence("ann0", "ann1");
-  }
-
   @Test
   @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
   void aHeldJobThatNoConsumerHasMetOutlastsRetention() throws Exception {
@@ -895,44 +687,6 @@ class SpareCopiesIT {
         .anyMatch(name -> Topics.raw(kafka, name).stream().anyMatch(Jobs::isDeletion));
   }
 
-  /** Each job's value is its patient and its offset. */
-  private void sendPlain(String... patients) throws Exception {
-    try (var plain = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
-      for (int i = 0; i < patients.length; i++) {
-        Ticket ticket = tickets.computeIfAbsent(patients[i], first -> cluster.grant(first, topic));
-        var job = new ProducerRecord<>(topic, patients[i], patients[i] + i);
-        job.headers().add(Tickets.HEADER, ticket.toString().getBytes(StandardCharsets.US_ASCII));
-        plain.send(job).get();
-      }
-    }
-  }
-
-  private List<ConsumerRecord<String, String>> allCopies() throws Exception {
-    SpareCopies any = SpareCopies.allOf(new TopicPartition(topic, 0), new UUID(0, 0)).get(0);
-    return topicsOfCopies().stream()
-        .flatMap(name -> Topics.raw(kafka, name).stream())
-        .filter(copy -> any.offsetOf(copy) >= 0)
-        .toList();
-  }
-
-  private void compact() throws Exception {
-    var changes =
-        Stream.of("cleanup.policy=compact", "segment.ms=100", "min.cleanable.dirty.ratio=0")
-            .map(each -> new ConfigEntry(each.split("=", -1)[0], each.split("=", -1)[1]))
-            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
-            .toList();
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    admin.incrementalAlterConfigs(Map.of(resource, changes)).all().get();
-    Wait.until(
-        "compaction",
-        MINUTE,
-        () -> {
-          // Only a new record ends the last segment.
-          producer.delete(topic, "filler");
-          return count(topic, "ann") == 1;
-        });
-  }
-
   private AutoCloseable hideCopies() throws Exception {
     String prefix = SpareCopies.prefixFor(topic);
     var rule =
@@ -942,86 +696,5 @@ class SpareCopiesIT {
     admin.createAcls(List.of(rule)).all().get();
     Wait.until("the rule", MINUTE, () -> topicsOfCopies().isEmpty());
     return () -> admin.deleteAcls(List.of(rule.toFilter())).all().get();
-  }
-
-  /** Sends the jobs with these numbers under the patient's key, and returns their values. */
-  private List<String> send(String patient, int from, int end) throws Exception {
-    Ticket ticket = tickets.computeIfAbsent(patient, first -> cluster.grant(first, topic));
-    Wait.until("a lift", MINUTE, () -> guard.findHeld(List.of(ticket)).isEmpty());
-    List<String> values = IntStream.range(from, end).mapToObj(i -> patient + i).toList();
-    producer.sendAll(
-        values.stream()
-            .map(value -> Ticketed.of(ticket, new ProducerRecord<>(topic, patient, value)))
-            .toList());
-    return values;
-  }
-
-  private long hold(String patient) {
-    var grant = Targets.grant(patient, TestCluster.APP, topic);
-    return cluster.client().hold(grant, "case", "doubt").join().id();
-  }
-
-  private static void lift(long hold) throws Exception {
-    cluster.client().lift(hold, "cleared").get();
-  }
-
-  /** As retention does. The offset -1 is the end. */
-  private void expireBefore(long offset) throws Exception {
-    var which = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset));
-    admin.deleteRecords(which).all().get();
-  }
-
-  private List<String> topicsOfCopies() throws ExecutionException, InterruptedException {
-    return admin.listTopics().names().get().stream()
-        .filter(name -> name.startsWith(SpareCopies.prefixFor(topic)))
-        .toList();
-  }
-
-  private long copies(String key) throws Exception {
-    return topicsOfCopies().stream().mapToLong(name -> count(name, key)).sum();
-  }
-
-  private static long count(String name, String key) {
-    return Topics.raw(kafka, name).stream().filter(record -> key.equals(record.key())).count();
-  }
-
-  private GuardedConsumer<String, String> consumer(Map<String, ?> more) {
-    return consumer(guard, more);
-  }
-
-  private GuardedConsumer<String, String> consumer(Guard owner, Map<String, ?> more) {
-    Map<String, Object> settings = new HashMap<>(config);
-    settings.putAll(Map.of("group.id", topic, "fetch.max.wait.ms", 50));
-    settings.putAll(more);
-    var text = new StringDeserializer();
-    var skipped =
-        new Skipped<String, String>() {
-          @Override
-          public void revoked(TopicPartition partition, long offset, Refused reason) {
-            reportedRevoked.add(offset);
-          }
-
-          @Override
-          public void deleted(ConsumerRecord<String, String> marker) {
-            ran.add("deleted " + marker.key());
-          }
-        };
-    return new GuardedConsumer<>(owner, settings, text, text, List.of(topic), skipped);
-  }
-
-  private void pollFor(GuardedConsumer<String, String> consumer, Duration time) throws Exception {
-    long startNanos = System.nanoTime();
-    pollUntil(consumer, () -> System.nanoTime() - startNanos > time.toNanos());
-  }
-
-  private void pollUntil(GuardedConsumer<String, String> consumer, Callable<Boolean> done)
-      throws Exception {
-    Wait.until(
-        "the consumer",
-        MINUTE,
-        () -> {
-          consumer.poll(Duration.ofMillis(20), job -> ran.add(job.value()));
-          return done.call();
-        });
   }
 }

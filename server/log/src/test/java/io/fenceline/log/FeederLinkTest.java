@@ -117,6 +117,18 @@ class FeederLinkTest extends OnOneNode {
         .allMatch(child -> child.heard.stream().anyMatch(each -> each.getTablePart().getLast()));
   }
 
+  /** A busy node takes only twenty steps a second. */
+  @Test
+  void aFeedersReturningChildrenCatchUpInAFewRounds() {
+    IntStream.range(0, 100).forEach(_ -> node.revoke(LABS));
+    var returning = IntStream.range(0, 1_000).mapToObj(i -> subscribe(feeder, i)).toList();
+
+    node.pass(12);
+
+    assertThat(returning)
+        .allMatch(child -> child.heard.stream().anyMatch(each -> each.getTablePart().getLast()));
+  }
+
   @Test
   void aLeaseReachesOnlyTheChildThatAsked() {
     List<OneNode.Agent> children = subscribe(2);

@@ -31,6 +31,10 @@ final class Transfers {
   private static final int FEEDER_SHARE_BYTES = 16 << 10;
 
   private static final int PACKETS_PER_ROUND = 128;
+
+  /** What goes to the agents behind a feeder shares one packet, and costs a few bytes for each. */
+  private static final int FEEDER_SENDS_PER_PACKET = 16;
+
   private static final int SENT_BYTES_PER_ROUND = 2 << 20;
 
   /** Encoding runs on the core's thread, where it delays the hosts that are serving. */
@@ -140,9 +144,9 @@ final class Transfers {
     long workLimit = encoder.work() + WORK_PER_ROUND;
     int sent = 0;
     int blocked = 0;
-    int packets = 0;
+    int sends = 0;
     while (blocked < sending.size()
-        && packets < PACKETS_PER_ROUND
+        && sends < PACKETS_PER_ROUND * FEEDER_SENDS_PER_PACKET
         && sent < SENT_BYTES_PER_ROUND
         && encoder.work() < workLimit) {
       Entry entry = sending.pollFirstEntry().getValue();
@@ -151,7 +155,7 @@ final class Transfers {
         int bytes = entry.transfer.sendNext(workLimit, nowNanos);
         sent += subscriber.feeder() == null ? bytes : 0;
         entry.sinceNanos = nowNanos;
-        packets++;
+        sends += subscriber.feeder() == null ? FEEDER_SENDS_PER_PACKET : 1;
         blocked = 0;
       } else {
         blocked++;

@@ -13,11 +13,11 @@ import java.util.stream.IntStream;
  * and the others only slowly once one has answered, so that a fleet's return costs the log about
  * one handshake an agent.
  *
- * <p>An agent with feeders dials the log's nodes only while no feeder serves it in time, or to
- * renew its credential. In an election that is true of the whole fleet, whose handshakes would
- * cause the next election. So while any of its feeders answers, it dials the log at random times,
- * which are further apart in a larger fleet. Meanwhile it knocks at the nodes, and at once dials
- * one that has a leader and room for it.
+ * <p>An agent with feeders dials the log's nodes only while no feeder serves it in time, to keep
+ * one link ready for that, or to renew its credential. In an election no feeder serves the whole
+ * fleet, whose handshakes would cause the next election. So while any of its feeders answers, it
+ * dials the log at random times, which are further apart in a larger fleet. Meanwhile it knocks at
+ * the nodes, and at once dials one that has a leader and room for it.
  *
  * <p>Late leases too may be the log's fault, and then reach the whole fleet at once. So only a host
  * whose feeders have stopped serving knocks at once. The others take their turns.
@@ -86,6 +86,16 @@ final class Redial {
   /** One node lets in the hosts of so many feeders within a second, so they need not queue. */
   private static final int FEEDERS_OF_A_SMALL_FLEET = 5;
 
+  /**
+   * The hosts of more feeders than a small fleet's cannot all shake hands within what is left of
+   * their leases, so each keeps a link to one node ready. Beyond this many, the log could not feed
+   * them all at once, and idle links would cost it too much.
+   */
+  private static final int MOST_FEEDERS_WITH_READY_LINKS = 32;
+
+  /** A host that is in no hurry then leaves the queues, and takes a new turn. */
+  private static final long SOMETIME_KNOCK_NANOS = 2_000 * MILLIS;
+
   /** An election is over by then. The wait doubles while no node has the majority. */
   private static final long FIRST_STAY_NANOS = 750 * MILLIS;
 
@@ -124,6 +134,10 @@ final class Redial {
       sinceNanos = isHeld && !afresh ? sinceNanos : nowNanos;
       return isHeld && nowNanos - sinceNanos >= waitNanos;
     }
+
+    boolean hasBeenRipeFor(long nanos, long nowNanos) {
+      return nowNanos - sinceNanos - waitNanos > nanos;
+    }
   }
 
   private enum Phase {
@@ -149,6 +163,11 @@ final class Redial {
   private final int feeders;
   private final long fallbackSpreadNanos;
   private final boolean smallFleet;
+  private final boolean keepsLinkReady;
+
+  /** Where it begins among the log's nodes, so that a fleet spreads evenly. */
+  private final int ownLogNode;
+
   private final Wish forLateness;
   private final Wish forSometime;
   private boolean feedersFallShort;
@@ -176,6 +195,10 @@ final class Redial {
   private boolean visiting;
   private long visitedNanos;
   private long unservedNanos;
+
+  /** When its feeders last failed to serve it in time. */
+  private long lateNanos;
+
   private boolean failedEarly;
   private boolean started;
   private int turn;
@@ -190,6 +213,7 @@ final class Redial {
   Redial(int nodes, int feeders, int fleetFeeders, Dialler dialler, RandomGenerator random) {
     fallbackSpreadNanos = fleetFeeders * FALLBACK_SPREAD_PER_FEEDER_NANOS;
     smallFleet = fleetFeeders <= FEEDERS_OF_A_SMALL_FLEET;
+    keepsLinkReady = !smallFleet && fleetFeeders <= MOST_FEEDERS_WITH_READY_LINKS;
     this.feeders = feeders;
     this.dialler = dialler;
     this.random = random;
@@ -200,9 +224,11 @@ final class Redial {
     searching = new boolean[nodes];
     Arrays.fill(phases, Phase.IDLE);
     turn = random.nextInt(nodes);
+    ownLogNode = random.nextInt(Math.max(1, nodes - feeders));
     double place = smallFleet ? 0 : fleetFeeders * random.nextDouble();
     forLateness = new Wish((long) (place * LATE_SPREAD_PER_FEEDER_NANOS));
     forSometime = new Wish((long) (place * SOMETIME_SPREAD_PER_FEEDER_NANOS));
+    forSometime.isHeld = keepsLinkReady;
   }
 
   /** Some bytes have arrived, such as part of a handshake or of a long message. */
@@ -239,7 +265,7 @@ final class Redial {
    */
   void setFeedersFallShort(boolean now, boolean sometime) {
     forLateness.isHeld = now;
-    forSometime.isHeld = sometime;
+    forSometime.isHeld = sometime || keepsLinkReady;
   }
 
   /**
@@ -338,7 +364,7 @@ final class Redial {
         enter(welcomedBy, nowNanos);
       }
     } else if (nowNanos - knockedNanos >= KNOCK_GAP_NANOS) {
-      int node = feeders + Math.floorMod(turn + knocks++, phases.length - feeders);
+      int node = feeders + Math.floorMod(ownLogNode + knocks++, phases.length - feeders);
       // A knock costs two round trips, which a far host's lease cannot spare.
       if (smallFleet && !knocking && areFeedersStalled(nowNanos)) {
         welcomed(node, nowNanos);
@@ -412,8 +438,15 @@ final class Redial {
     }
     tendedNanos = nowNanos;
     boolean isLate = forLateness.isRipe(!started, nowNanos);
-    feedersFallShort = forSometime.isRipe(!started, nowNanos) || isLate;
+    // When a node goes, all its hosts lose their links together. So each waits its turn again.
+    boolean takesNewTurn =
+        !started
+            || !isServedBy(feeders)
+            || IntStream.range(feeders, phases.length).anyMatch(this::serves)
+            || forSometime.hasBeenRipeFor(SOMETIME_KNOCK_NANOS, nowNanos);
+    feedersFallShort = forSometime.isRipe(takesNewTurn, nowNanos) || isLate;
     visiting &= nowNanos - visitedNanos < VISIT_NANOS;
+    lateNanos = started && isServedBy(feeders) && !forLateness.isHeld ? lateNanos : nowNanos;
     boolean wishes = forLateness.isHeld || forSometime.isHeld;
     unservedNanos = started && isServedBy(feeders) && !wishes ? unservedNanos : nowNanos;
     if (!started || isServedBy(feeders)) {
@@ -432,6 +465,9 @@ final class Redial {
     }
     if (phases.length - feeders < 3) {
       leaveIfStranded(nowNanos);
+    }
+    if (feeders > 0 && !visiting && nowNanos - lateNanos > VISIT_NANOS) {
+      keepOneLinkToTheLog();
     }
     if (hurriesBack) {
       probeIfCutOff(nowNanos);
@@ -460,6 +496,17 @@ final class Redial {
         && logIsReachable
         && nowNanos - fedNanos < LONG_TIMEOUT_NANOS
         && IntStream.range(feeders, phases.length).noneMatch(node -> phases[node] == Phase.UP);
+  }
+
+  private void keepOneLinkToTheLog() {
+    boolean hasOne = false;
+    for (int i = 0; i < phases.length - feeders; i++) {
+      int node = feeders + (ownLogNode + i) % (phases.length - feeders);
+      if (hasOne && phases[node] == Phase.UP) {
+        hangUp(node);
+      }
+      hasOne |= serves(node);
+    }
   }
 
   private void dialNext(long nowNanos, boolean inTurn) {

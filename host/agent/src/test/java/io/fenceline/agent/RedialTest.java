@@ -72,6 +72,13 @@ class RedialTest {
       }
     }
 
+    List<Integer> linksToTheLog() {
+      return IntStream.range(FEEDERS, answersAtMillis.length)
+          .filter(node -> answersAtMillis[node] <= nowMillis)
+          .boxed()
+          .toList();
+    }
+
     long up() {
       return Arrays.stream(answersAtMillis).filter(at -> at <= nowMillis).count();
     }
@@ -339,6 +346,44 @@ class RedialTest {
     network.run(500);
 
     assertThat(network.dialsAtMillis).hasSize(theyReturn ? 0 : 1);
+  }
+
+  @Test
+  void twoThousandHostsGetTheirLinksToTheLogReadySlowlyAndEvenly() {
+    Multiset<Long> dialsInSecond = HashMultiset.create();
+    Multiset<Integer> linksOfNode = HashMultiset.create();
+    for (int seed = 0; seed < 2_000; seed++) {
+      Network network = new Network(FEEDERS + 5, 24, seed);
+      network.logHasRoom = true;
+      network.run(30_000);
+      assertThat(network.dialsAtMillis).hasSize(FEEDERS + 1);
+      dialsInSecond.add(network.dialsAtMillis.getLast() / 1_000);
+      int node = network.linksToTheLog().getFirst();
+      linksOfNode.add(node);
+
+      network.hangUp(node);
+      network.run(30_000);
+      assertThat(network.linksToTheLog()).hasSize(1);
+      dialsInSecond.add(network.dialsAtMillis.getLast() / 1_000);
+    }
+    assertThat(dialsInSecond.entrySet()).allMatch(second -> second.getCount() < 220);
+    assertThat(linksOfNode.entrySet()).hasSize(5).allMatch(node -> node.getCount() < 470);
+  }
+
+  @Test
+  void aHostKeepsOneLinkToTheLogOnceItsFeedersAreBack() {
+    Network network = new Network(FEEDERS + 5, 24, 1);
+    network.logHasRoom = true;
+    network.run(15_000);
+    network.deadBelow = FEEDERS;
+    IntStream.range(0, FEEDERS).forEach(network::hangUp);
+    network.run(15_000);
+    assertThat(network.linksToTheLog()).hasSize(2);
+
+    network.deadBelow = 0;
+    network.run(15_000);
+
+    assertThat(network.linksToTheLog()).hasSize(1);
   }
 
   @Test

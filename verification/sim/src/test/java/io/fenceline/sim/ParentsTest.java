@@ -191,6 +191,20 @@ class ParentsTest {
   }
 
   @Test
+  void hostsWithALinkToTheLogHaveLeasesFromItWithinASecondOfTheirFeedersPause() {
+    Fleet fleet = new Fleet(1, 120, 6);
+    List<Long> leftMillis = new ArrayList<>();
+    fleet.world.feeders.forEach(feeder -> feeder.run().program().pause(5 * SECONDS));
+    fleet.time.after(
+        700 * MILLIS,
+        () -> fleet.world.hosts.forEach(host -> leftMillis.add(leaseLeftMillis(host))));
+
+    fleet.storm(2);
+
+    assertThat(leftMillis).hasSize(120).allMatch(left -> left > 3_000);
+  }
+
+  @Test
   void hostsTurnToTheLogInTimeIfItStandsStillForWantOfTheirRequests() {
     Fleet fleet = new Fleet(1, 120, 6);
     Set<Machine> log = Set.copyOf(fleet.world.logMachines());

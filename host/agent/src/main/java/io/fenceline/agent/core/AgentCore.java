@@ -143,7 +143,7 @@ public final class AgentCore {
     }
     parentsAtNanos = message.hasFeed() ? parentsAtNanos : LONG_AGO;
     if (message.hasStartOver()) {
-      nodes.lost(node);
+      nodes.startedOver(node, clock.bootNanos());
       outbox.send(node, hello());
       return;
     }

@@ -3,6 +3,7 @@ package io.fenceline.agent.core;
 import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.NodeState;
@@ -99,6 +100,10 @@ final class Nodes {
     long tableAtLastState;
     boolean otherHistory;
     long heardNanos = LONG_AGO;
+
+    /** When this connection last carried anything, if only a feeder's word to start over. */
+    long aliveNanos = LONG_AGO;
+
     long changedNanos = LONG_AGO;
     long busyUntilNanos = LONG_AGO;
     long avoidUntilNanos = LONG_AGO;
@@ -180,7 +185,8 @@ final class Nodes {
   /** Leases are late, so no time may be spent on trying feeders or waiting for them. */
   private boolean pressed;
 
-  private long leaseLeftNanos = NEVER;
+  /** Zero for a feeder, which has no lease. */
+  private long leaseLeftNanos;
 
   /** The first few may be feeders, in order of preference. The log's nodes are then a fallback. */
   Nodes(int count, int feeders, Stagger stagger) {
@@ -239,6 +245,13 @@ final class Nodes {
   void heard(int node, long nowNanos) {
     excuseOwnPause(nowNanos);
     nodes.get(node).heardNanos = nowNanos;
+    nodes.get(node).aliveNanos = nowNanos;
+  }
+
+  /** A feeder has changed its node, or has none. */
+  void startedOver(int node, long nowNanos) {
+    lost(node);
+    nodes.get(node).aliveNanos = nowNanos;
   }
 
   /** What came while this process stood still has yet to be read, so no parent was late then. */
@@ -338,6 +351,7 @@ final class Nodes {
 
   void lost(int node) {
     nodes.get(node).introduced = false;
+    nodes.get(node).aliveNanos = LONG_AGO;
     nodes.get(node).rejected = false;
     countTerms();
     if (node == primary()) {
@@ -451,7 +465,8 @@ final class Nodes {
       return false;
     }
     return nowNanos - trailingSinceNanos >= stagger.within(trailingNanos)
-        || leaseLeftNanos < GRAVE_LEASE_LEFT_NANOS - stagger.within(GRAVE_SPREAD_NANOS)
+        || (feeders > 0
+            && leaseLeftNanos < GRAVE_LEASE_LEFT_NANOS - stagger.within(GRAVE_SPREAD_NANOS))
         || behindNanos > GRAVE_LAG_NANOS + stagger.within(GRAVE_SPREAD_NANOS);
   }
 
@@ -582,18 +597,42 @@ final class Nodes {
                 || nowNanos - Math.max(node.changedNanos, other.changedNanos) > ELECTION_NANOS);
   }
 
+  private boolean haveFeedersFallenSilent(long nowNanos) {
+    return nodes.subList(0, feeders).stream()
+        .noneMatch(
+            feeder -> nowNanos - feeder.aliveNanos < AgentLinkTimings.silentAfterNanos(false));
+  }
+
+  private boolean isBackupAhead(long nowNanos) {
+    return backup != null
+        && backup.inTouch(nowNanos)
+        && backup.state.getPosition() > primaryState().getPosition()
+        && nodes.stream()
+            .filter(node -> !isFeeder(node.number) && node.inTouch(nowNanos))
+            .allMatch(
+                node -> node.state.getPosition() <= requireNonNull(backup).state.getPosition());
+  }
+
   private @Nullable Node bestOther(boolean failing, long nowNanos) {
     // If the agent itself is cut off, trying the other nodes would back off from them all.
     boolean maybeCutOff = primary != null && !primary.speaks(nowNanos);
+    // But once its feeders have all stopped, a lease cannot wait for an idle link's next heartbeat.
+    boolean triesTheLog = expectsFeeder && haveFeedersFallenSilent(nowNanos);
+    // The news of an election may come by that link first, and must not bring the fleet to the log.
+    boolean keepsToFeeders = expectsFeeder && !triesTheLog && !pressed && leaseLeftNanos > 0;
+    // Feeders are most often slow together, unless the backup shows otherwise.
+    boolean prefersTheLog = failing && pressed && !isBackupAhead(nowNanos);
     return nodes.stream()
-        .filter(node -> node.number != primary() && (!maybeCutOff || node.spokeLately(nowNanos)))
+        .filter(node -> node.number != primary() && (!keepsToFeeders || isFeeder(node.number)))
+        .filter(node ->
+            !maybeCutOff || node.spokeLately(nowNanos) || (triesTheLog && !isFeeder(node.number)))
         .filter(node -> node.inTouch(nowNanos) && nowNanos >= node.busyUntilNanos)
         .max(
             // Among avoided nodes, the one whose back-off ends first, so that all are tried in
             // turn.
             Comparator.<Node>comparingLong(node -> -Math.max(nowNanos, node.avoidUntilNanos))
                 .thenComparingLong(node -> node.state.getTerm())
-                .thenComparing(node -> failing && pressed && !isFeeder(node.number))
+                .thenComparing(node -> prefersTheLog && !isFeeder(node.number))
                 .thenComparing(node -> failing && node.equals(backup))
                 .thenComparing(node -> isPreferred(node, nowNanos))
                 .thenComparing(node -> isFeeder(node.number))

@@ -44,6 +44,24 @@ class FallbackTest {
   }
 
   @Test
+  void aHostWithAFreshLeaseWaitsForAFeederThatStartsOver() {
+    hear(FEEDER, true, 0);
+    for (long millis = 0; millis <= 1_000; millis += 100) {
+      hear(NODE, true, millis);
+      hear(FEEDER, true, millis);
+    }
+    nodes.setLease(false, 3_000 * MILLIS);
+
+    nodes.startedOver(FEEDER, 1_050 * MILLIS);
+    hear(NODE, true, 1_060);
+    assertThat(nodes.primary()).isEqualTo(Nodes.NONE);
+
+    nodes.setLease(true, 2_400 * MILLIS);
+    hear(NODE, true, 1_100);
+    assertThat(nodes.primary()).as("once its lease is late").isEqualTo(NODE);
+  }
+
+  @Test
   void afterALongCutOffItDoes() {
     hear(FEEDER, true, 0);
     nodes.lost(FEEDER);

@@ -38,4 +38,17 @@ A batch waited while the hosts had 10 million revokes unreported between them. F
 At the 72 million a second that [4,000 agents on one machine](shared-catch-up.md) once took, that is 1.1 s of the 2 s that a host may trail. That case was not run again.
 
 ## Measured
-MEASURED
+Between 60 machines in three regions, one run each. The new build also has the client's wider windows and joined grants, and [the changes to the log's processor time](the-logs-processor-time.md), so these do not show the intake by itself.
+
+| p50 / p99 of a receipt, ms | 75cbe4a0 | e10d37cc |
+| --- | --- | --- |
+| The peak | 174 / 275 | 164 / 344 |
+| 25,000 revokes a second, beside 3,000 grants | 2,974 / 4,058, and 120,469 never accepted | 197 / 369, and nothing failed |
+| Bursts of 40,000 | 836 / 1,498 | 807 / 1,336 |
+
+The leader refused nothing in those bursts, and a revoke's mean time in the intake was 14 ms. **The aim of 800 ms is missed,** since the leader's machine takes only about 45,000 a second.
+
+By itself the intake is measured on a clock that the tests move. In `DistanceTest` the old one refused part of 40,000 lone revokes, and failed requests at a commit of 600 ms. It passed the grouped bursts and the commits of 45 and 250 ms, so
+at the national distances the client's window, and not the old budgets, was the first limit.
+
+In `BusyCallersIT`, with the node and five floods on five cores, a modest caller's revoke was complete after 103 ms at the median, against 9 alone. The worst of 60 took 288, so **250 ms is not shown** there. That was one run, and none on a quiet machine.

@@ -28,6 +28,8 @@ These were worked through on paper, and none was built.
 
 The window does not see a bottleneck outside the core, such as the history's disk. Then up to 60,000 items wait in the log, much as before.
 
+Raft itself may now have 1 MiB of small appends out to a follower, in place of 256 KiB, which is a burst's worth at 100 ms. That was not measured by itself.
+
 ## Three things that the queue made necessary
 - A token can be withdrawn while its request waits, so the leader checks it again on the way out of the queue. Batches had lacked that.
 - A revoke of a whole app waits out a mass of ends, which can take half a minute. It does so outside the window, which it would otherwise close.

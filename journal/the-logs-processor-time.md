@@ -23,7 +23,7 @@ or on the loop reached 1%. The rise of 15% in 0.6.0 was not traced, since no ear
   follower's thread for incoming links fell from 0.27 to 0.18 cores, and the leader's for spare links from 0.065 to 0.016. A busy machine still causes late answers, and so turns it on when it can least afford to.
 - **One reading of the time serves a step's requests.** It was a sixth of the loop's samples, since each lone grant made its own.
 - **The threads of heartbeats and entries have the loop's priority.** In the burst that cost the term they had waited two to four times as long as they ran. Lowering the readers' priority needs no permission, but on a shared machine it
-  would put them behind every other process. The library starts those threads itself, so they are found by name. PRIORITY
+  would put them behind every other process. The library starts those threads itself, so they are found by name.
 
 With the first two and the client's joined grants, the log used 6.5 cores at the peak, and the leader 1.5. **The target is missed.**
 

@@ -163,7 +163,7 @@ class LibraryContractTest {
     peers.calls.clear();
 
     for (int count = 1; count <= 21; count++) {
-      propose(count <= 20 ? 100 : 300_000);
+      propose(count <= 20 ? 100 : 1_100_000);
       int expected = count;
       await().until(() -> entriesSentTo(leader) == expected);
     }

@@ -43,10 +43,22 @@ Each cell is one run of 2,016 hosts, as p50 / p99 in ms. The first version allow
 | Revokes that the client refused unsent; grants that failed | 120,469; 0 | 40,188; 0 |
 
 **The first version was no better for bursts, and it cost an election.** The leader's four cores were full for a second at a time, and its threads for Raft waited three times as long as they ran. In one burst the followers elected another node, which was cold.
-Nothing had been refused, and the leader had not resigned, so they had probably heard nothing from it for 250 ms. The narrow window had been resting the leader by accident. At 25,000 a second its machine was 4% idle, so that is about all that it can do.
+Nothing had been refused, and the leader had not resigned, so they had probably heard nothing from it for 250 ms. The narrow window had been resting the leader by accident. At 25,000 a second its machine was 4% idle, so that was about all that it could do.
+
+The present version has been run only together with the leader's new intake and the changes to feeding (e10d37cc), so its own part of these gains is not known.
+
+| | 75cbe4a0 | e10d37cc |
+| --- | --- | --- |
+| Bursts of 40,000: accepted | 668 / 1,386 | 494 / 1,123 |
+| Complete | 836 / 1,498 | 807 / 1,336 |
+| The last acceptance of each burst | 1,106 to 1,478 | 726 to 1,158 |
+| 25,000 a second: complete | 2,974 / 4,058 | 197 / 369 |
+| Revokes that the client refused unsent; grants that failed | 120,469; 0 | 0; 0 |
+
+There was no election. **The aim of 800 ms was missed.** The run of 75cbe4a0 at 25,000 a second had two overloaded machines of hosts, which delayed receipts and not acceptances.
 
 ## What stands in the way
-The leader's processors do. These are microseconds of CPU for each revoke of a burst of 40,000, once warm. Five nodes, three hosts, the delays and the caller shared six cores, so the times in the last column only rank the ways in.
+Most likely the leader's processors do. These are microseconds of CPU for each revoke of a burst of 40,000, once warm. Five nodes, three hosts, the delays and the caller shared six cores, so the times in the last column only rank the ways in.
 
 | way in | the leader | of which its API | the caller's loop | p99, ms |
 | --- | --- | --- | --- | --- |

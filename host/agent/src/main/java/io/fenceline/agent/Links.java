@@ -328,6 +328,9 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
         if (message.hasNodeState() || message.hasStartOver()) {
           redial.toldInTouch(node, message.getNodeState().getInTouch());
         }
+        if (message.getNodeState().getInTouch() && message.getNodeState().getPreferred()) {
+          redial.toldPreferred(node);
+        }
         anyReceived = true;
         listener.received(node, message);
       }

@@ -81,6 +81,9 @@ final class Redial {
   /** Only a node that is nearer than this can be found by a probe. */
   private static final long PROBE_GAP_NANOS = 80 * MILLIS;
 
+  /** Nodes of one site answer their probes within this long of each other. */
+  private static final long HOME_HEAD_START_NANOS = 15 * MILLIS;
+
   private static final int NONE = -1;
 
   /** One node lets in the hosts of so many feeders within a second, so they need not queue. */
@@ -179,11 +182,12 @@ final class Redial {
   private boolean probesUnanswered;
 
   private boolean wasCutOff;
+  private int home = NONE;
 
   /** Whether a knock has found the way to the log open since a feeder last served. */
   private boolean logIsReachable;
 
-  /** The node that has welcomed it after an outage, and when. */
+  /** The node that it found first after an outage, and when. It waits a little for a better way. */
   private int welcomedBy = NONE;
 
   private long welcomedNanos;
@@ -280,18 +284,38 @@ final class Redial {
   void reached(int node, long nowNanos) {
     logIsReachable = true;
     probesUnanswered = false;
-    if (wasCutOff && !hasAnswer()) {
-      // An attempt from before this moment waits for TCP's next retry.
-      enter(node, nowNanos);
+    if (!wasCutOff || hasAnswer()) {
+      return;
     }
+    if (home == NONE || node == home) {
+      returnTo(node, nowNanos);
+    } else if (welcomedBy == NONE) {
+      welcomedBy = node;
+      welcomedNanos = nowNanos;
+    }
+  }
+
+  /** This node advises a feeder to use it. Else a site's feeders would all return to one node. */
+  void toldPreferred(int node) {
+    home = node;
+  }
+
+  /** An attempt from before this moment would wait for TCP's next retry. */
+  private void returnTo(int node, long nowNanos) {
     wasCutOff = false;
+    enter(node, nowNanos);
   }
 
   private void probeIfCutOff(long nowNanos) {
     if (hasAnswer()) {
       probesUnanswered = false;
       wasCutOff = false;
+      welcomedBy = NONE;
       stopKnocking();
+    } else if (welcomedBy != NONE) {
+      if (nowNanos - welcomedNanos >= HOME_HEAD_START_NANOS) {
+        returnTo(welcomedBy, nowNanos);
+      }
     } else if (!knocking || nowNanos - knockedNanos >= PROBE_GAP_NANOS) {
       stopKnocking();
       wasCutOff = probesUnanswered;

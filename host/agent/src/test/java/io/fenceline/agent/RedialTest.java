@@ -414,6 +414,29 @@ class RedialTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,0,1", "0,1,1"})
+  void itPrefersItsOwnNodeIfThatIsThere(int home, int deadBelow, int expected) {
+    Multiset<Boolean> returns = HashMultiset.create();
+    for (int seed = 0; seed < 200; seed++) {
+      Network network = new Network(5, seed);
+      network.redial.hurryBack();
+      network.run(1_000);
+      network.redial.toldPreferred(home);
+      network.cutOff();
+      network.run(20_000 + seed % 10 * 50);
+      network.deadBelow = deadBelow;
+      network.cutOff = false;
+
+      network.run(250);
+
+      // An ordinary attempt may have come first.
+      assertThat(network.up()).as("seed %d", seed).isPositive();
+      returns.add(network.answersAtMillis[expected] < network.nowMillis);
+    }
+    assertThat(returns.count(true)).isGreaterThan(returns.count(false));
+  }
+
   @Test
   void aFeedersProbesDoNotCutASlowHandshakeShort() {
     Network network = new Network(5, 1);

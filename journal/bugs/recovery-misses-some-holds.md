@@ -52,3 +52,7 @@ A reviewer proposed that the band's last step should always show a hold. Countin
 last step ends at 413, which shows one. The hole was a cell that enters a recovery with its band full already. The
 reader now takes any cell in a full band as held, which costs at most a needless hold and changes no entry.
 `CarriedCellsTest` tries every value. A table still cannot name someone who has no number.
+
+"No fix is left to try" is true only of the table as it is. Hosts could be fed a keyed hash of each held target that has no
+cell, and a recovered log could then hold a grant whose hash a saved table has. That changes the feed, the agent's file and
+the ledger's check of every new grant, and puts something of a name on each host. It was weighed, and not built.

@@ -7,6 +7,7 @@ import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.storage.MarkProof;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.PeerTimings;
@@ -241,7 +242,13 @@ public final class StartupRecovery {
     Membership members = node.membership();
     Witness witness = witnessBeforeRound;
     if (witness != null && own.last().index() < witness.index()) {
-      var lacking = Maps.filterValues(running, each -> each.last().index() < witness.index());
+      // A node that knows of its own loss lacks entries without any mark's being false.
+      var lacking =
+          Maps.filterValues(
+              running,
+              each ->
+                  each.proof().disk() == MarkProof.Disk.CURRENT
+                      && each.last().index() < witness.index());
       if (members.isQuorum(lacking::containsKey)) {
         RecoveryQuorum.Outcome other = RecoveryQuorum.withoutMark(self.member(), running, earlier);
         return other instanceof RecoveryQuorum.Floor

@@ -22,6 +22,8 @@ only by that bound. It still goes by the grant's own date where the outcome is a
 ## Test
 
 `EndingsTest.aGrantThatTheLastReleaseDatedGetsTheUpgradeForABound` has the ledger's part, and `OldDatesIT` the loader's.
+Both fail without the fix. In one run on three nodes that were upgraded from 0.6.0, a denial from before the upgrade held its
+grant, and one from after it revoked its own.
 
 ## Cost, and what is left
 

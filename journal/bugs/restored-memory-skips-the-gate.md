@@ -77,7 +77,7 @@ mark if it did not run for over 5 s of a peer's time. `image.pml` was written fi
 
 A host hears only of entries that a majority has. So if a quorum of the nodes lacks one, some disk is old, and the node
 goes on as if it had no mark. The host's word must be from before the nodes' answers, or a log that is moving on would
-look old. A node waits 2 s for the hosts only beside an absent member, with no leader, and if no peer saw it within 5 s.
+look old. A node that knows that its disk was emptied does not count, since it lacks entries while every mark is true. A node waits 2 s for the hosts only beside an absent member, with no leader, and if no peer saw it within 5 s.
 All leases are gone by then, so the wait costs none.
 
 One more trap was met on paper. A peer whose clock runs at twice the rate would have stopped both other nodes after a

@@ -2,7 +2,7 @@
 
 ## The problem
 Each single grant was a line, a call and a log entry of its own, and [one client trailed the peak](bugs/grants-trail-at-long-delays.md) at long delays. In the national runs the leader's machine was 85% busy at the peak,
-and its API's loop spent as much on 3,000 grants a second as on 10,000 revokes. [Sharing entries at the leader](a-round-by-stages.md) had saved nothing, because each grant still had its line and its call.
+and a short profile gave 3,000 grants a second a fifth of its API's loop, beside a third for 10,000 revokes. [Sharing entries at the leader](a-round-by-stages.md) had saved nothing, because each grant still had its line and its call.
 
 ## Options
 | option | outcome |
@@ -34,6 +34,9 @@ Five nodes in three simulated regions shared six cores with the caller, and the 
 | 40,000 at once, whose ends have passed | not run | 44 µs; 999 / 1,538 |
 
 The first row includes what the leader does when idle. With three nodes and no delay, callers that keep a few grants open lose nothing. In two turns each, the median was 3.1 and 3.1 ms before and 3.1 and 2.9 after with 12 open, and 5.2 and 5.8 against 5.8 and 5.2 with 64.
+
+## Beside release 0.6.0
+One follower of five was upgraded, and was killed while it served a new client's 3,000 grants a second. The client moved to a follower of 0.6.0, which took 19 open groups as batches, and the rest singly. No grant failed, and the p99 was 706 ms.
 
 ## A wrong guess
 I first took joining for a way round the window, which a wider one would replace. The national runs showed that the leader lacks processors more than it lacks room.

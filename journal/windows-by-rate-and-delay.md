@@ -29,7 +29,7 @@ It grows only while half of it is in use. A 429 narrows it to what the node stil
 | Its second burst | 1,451 | 472 |
 | The first, at a node that refuses over 4,096 | 1,451 | 973, with 2,624 refused once |
 | 25,000 revokes and 3,000 grants a second for 8 s, 440 ms away | four in five revokes not accepted after 9 s | 1,215 in the first seconds, and then under 470 |
-| Refusals in 8 s, when 30,000 grants wait for a log that takes none | 273,179 | 6,528 in the 5 s until it takes them |
+| Not a time: refusals in 5 s, while 30,000 grants wait for a log that takes none | 273,179 | 6,528 |
 
 ## Between 60 machines
 Each cell is one run of 2,016 hosts, as p50 / p99 in ms. The first version allowed 150 ms of queue, and grew whether or not it was in use.

@@ -35,7 +35,7 @@ These are cores in the storm's first 5 s, between machines, with 2,016 hosts. Th
 No guard stopped at the storm's start in those runs. **That proves less than it seems:** none stopped in 75cbe4a0 or 0.6.0 either, once two sick machines had been replaced.
 
 ## What is missed
-The first second's slowest receipt took 866 and 1,050 ms, against about 330 and 250 later, so the aim of twice is missed. In the leader's traces, nine hosts in ten had stopped after 126 to 178 ms, and the last after 600 to 631.
+The first second's slowest receipt took 866, 1,050 and 753 ms in three runs, against about 330, 250 and 250 later, so the aim of twice is missed. In the leader's traces of the first two, nine hosts in ten had stopped after 126 to 178 ms, and the last after 600 to 631.
 Those last were in the east, where one machine lost 57% of its time to other tenants. So what is left seems to be the agent's first feed, which still links its code then. The benchmark's client is cold too.
 The next step is to run a standby's `TakeoverRehearsal` in every agent.
 

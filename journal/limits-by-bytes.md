@@ -19,7 +19,7 @@ Tidying read 256 patients at once and a recovery's listing 2,000, and one patien
 No test fills a heap through either of them.
 
 ## What is bounded by what
-This is what I read, and not the whole list. The queues of feeders and agents were not gone through.
+This is what I read, and not the whole list. The queues of feeders and agents are in [the agent's README](../host/agent/README.md#what-is-queued).
 
 | What | Bound |
 | --- | --- |

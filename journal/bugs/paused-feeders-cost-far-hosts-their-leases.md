@@ -11,7 +11,7 @@ A host whose lease is late no longer gives its feeders those 500 ms, unless they
 That was not enough: the guards still stopped for up to 0.6 s. So in such a fleet, a host whose last eight leases each took over 300 ms keeps a link to a node open beforehand.
 
 ## Test
-`RedialTest.aHostOfASmallFleetDoesNotQueueWhenItsFeedersStall` and `aFarHostKeepsALinkToTheLogReadyUnlessItsFleetIsLarge`. The script failed after the first step, and held after the second.
+`RedialTest.aHostOfASmallFleetDoesNotQueueWhenItsFeedersStall` and `aFarHostKeepsALinkToTheLogReady`. The script failed after the first step, and held after the second.
 
 ## Cost
-Each far host of a small fleet has one more connection. **In a fleet of over five feeders, far hosts still knock first, and can still lose their leases briefly.**
+Each far host has one more connection. In a fleet of over five feeders it opens that after a random wait, so that a slow log, which makes every host seem far, gets few handshakes at once.

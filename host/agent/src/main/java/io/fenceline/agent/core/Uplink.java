@@ -35,6 +35,12 @@ final class Uplink {
   /** Requests for leases wait this long for company. The leader gathers them for longer. */
   private static final long REQUESTS_NANOS = 10 * MILLIS;
 
+  /**
+   * A child that leaves a feed unanswered gets the next after this long. A busy feeder reads its
+   * answers late, so with less patience than the slowest rounds need, it would make itself work.
+   */
+  private static final long PATIENCE_NANOS = 100 * MILLIS;
+
   private static final int MESSAGE_BYTES = 256 << 10;
 
   private static final int LITTLE_KEPT_BYTES = 4 << 20;
@@ -171,7 +177,7 @@ final class Uplink {
       List.copyOf(holding).forEach(link -> releaseIfOpen(link, nowNanos));
     }
     while (!holding.isEmpty()) {
-      long closedNanos = holding.getFirst().window.nanosUntilOpen(nowNanos);
+      long closedNanos = holding.getFirst().window.nanosUntilOpen(PATIENCE_NANOS, nowNanos);
       if (closedNanos > 0) {
         return Math.min(nextNanos, nowNanos + closedNanos);
       }
@@ -292,7 +298,7 @@ final class Uplink {
 
   private void releaseIfOpen(Link link, long nowNanos) {
     if (holding.contains(link)
-        && (children.size() <= FeedWindow.FEW_HOSTS || link.window.nanosUntilOpen(nowNanos) <= 0)) {
+        && (children.size() <= FeedWindow.FEW_HOSTS || link.window.nanosUntilOpen(PATIENCE_NANOS, nowNanos) <= 0)) {
       release(link, nowNanos);
     }
   }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Takes the feed past a feeder that has stalled. Its own node can tell that within a round or two,
  * long before the leader finds a receipt {@link Overdue}.
  *
- * <p>A feeder has stalled if it has said nothing since a round, while the node's other feeders go
- * on talking. Slow hosts do not silence it, since it passes on the others' requests for leases. And
+ * <p>A feeder has stalled if it has said nothing since a round, while most of the node's feeders
+ * have answered it. Slow hosts do not silence it, since it passes on the others' requests for leases. And
  * if the node itself or all of its feeders stand still, nobody is blamed.
  *
  * <p>Each of its hosts then gets the feed on a spare link to this node, or else from its backup,
@@ -88,7 +88,8 @@ final class Detours {
             nowNanos + (hosts.roundTripNanos == Long.MAX_VALUE ? 0 : hosts.roundTripNanos);
         watch.waitedFromNanos = watch.owesSinceNanos;
       } else if (isLong(watch.waitedFromNanos)
-          && nowNanos - watch.owesSinceNanos < GIVEN_UP_NANOS) {
+          && nowNanos - watch.owesSinceNanos < GIVEN_UP_NANOS
+          && haveMostAnswered(watch.spokeAt + 1)) {
         watch.waitedFromNanos = heardNanos;
         bypass(feeder, watch, hosts.reportedThrough, tables);
       }
@@ -99,6 +100,18 @@ final class Detours {
   /** A round usually takes two intervals, and a feeder speaks well before its end. */
   private boolean isLong(long silentSinceNanos) {
     return heardNanos - silentSinceNanos > feeds.intervalNanos() * 3 / 2;
+  }
+
+  /** If not, the site is short of time as a whole, and detours would take more. */
+  private boolean haveMostAnswered(long position) {
+    int lead = 0;
+    for (FeederLink feeder : watches.keySet()) {
+      Subscriber hosts = feeder.handedHosts();
+      if (hosts != null) {
+        lead += hosts.reportedThrough >= position ? 1 : -1;
+      }
+    }
+    return lead >= 0;
   }
 
   private void bypass(FeederLink feeder, Watch watch, long answered, List<Integer> byBackups) {

@@ -44,12 +44,11 @@ public final class FeedWindow {
     return unanswered.size() < before;
   }
 
-  /** Zero or less if a feed may go now. An answer may open it sooner. */
-  public long nanosUntilOpen(long nowNanos) {
-    return nanosUntilOpen(SILENT_NANOS, nowNanos);
-  }
-
-  /** The same, if it opens by itself so long after the last feed. */
+  /**
+   * Zero or less if a feed may go now. An answer may open it sooner.
+   *
+   * @param patienceNanos it opens by itself so long after the last feed
+   */
   public long nanosUntilOpen(long patienceNanos, long nowNanos) {
     return isOverdue(nowNanos) ? sentNanos + patienceNanos - nowNanos : 0;
   }

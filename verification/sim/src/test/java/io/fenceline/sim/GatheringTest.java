@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What slow hosts and stalled feeders cost a storm's receipts. Three sites are 25, 45 and 70 ms
@@ -74,11 +73,9 @@ class GatheringTest {
     assertThat(feeds.get()).as("about two for each slow answer").isBetween(2 * 28, 2 * 50);
   }
 
-  /** At the lower rate, one round takes a feeder 40 ms. */
-  @ParameterizedTest
-  @ValueSource(ints = {2_500, 1_000, 850, 750})
-  void feedersThatCannotKeepUpMakeNoMoreWork(int packetsPerSecond) {
-    world.feeders.forEach(feeder -> world.network.limitPackets(feeder.machine, packetsPerSecond));
+  @Test
+  void aFeederThatCannotKeepUpGetsFewerRounds() {
+    world.feeders.forEach(feeder -> world.network.limitPackets(feeder.machine, 2_500));
     storm(3);
 
     assertThat(storm(3).getLast()).isLessThan(400);

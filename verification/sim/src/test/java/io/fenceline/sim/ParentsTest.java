@@ -87,6 +87,20 @@ class ParentsTest {
     assertThat(fewestOfOthers).as("one for each beat of 10 ms").isGreaterThan(2_000 / 10 * 9 / 10);
   }
 
+  /** One round's packets take each feeder 40 ms. */
+  @Test
+  void feedersThatReadTheirAnswersLateMakeNoMoreWork() {
+    Fleet fleet = new Fleet(1, 252, 3);
+    fleet.world.feeders.forEach(feeder -> fleet.world.network.limitPackets(feeder.machine, Integer.getInteger("pps", 4_200)));
+    fleet.storm(4);
+    long began = fleet.time.now();
+
+    fleet.storm(4);
+
+    assertThat(fleet.time.now() - began).isLessThan(4_500 * MILLIS);
+    assertThat(fleet.rosters).as("hosts that moved").isZero();
+  }
+
   @Test
   void aFollowerThatIsStoppedHalfOfTheTimeLosesItsHosts() {
     Fleet fleet = new Fleet(1, 60, 0);

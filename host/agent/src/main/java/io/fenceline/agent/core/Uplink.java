@@ -298,7 +298,8 @@ final class Uplink {
 
   private void releaseIfOpen(Link link, long nowNanos) {
     if (holding.contains(link)
-        && (children.size() <= FeedWindow.FEW_HOSTS || link.window.nanosUntilOpen(PATIENCE_NANOS, nowNanos) <= 0)) {
+        && (children.size() <= FeedWindow.FEW_HOSTS
+            || link.window.nanosUntilOpen(PATIENCE_NANOS, nowNanos) <= 0)) {
       release(link, nowNanos);
     }
   }

@@ -87,7 +87,7 @@ public final class AgentSessions {
     } else if (feeder == null) {
       fromHost(session, message, nowNanos);
     } else if (message.hasChildren()) {
-      detours.heard(feeder, nowNanos);
+      detours.heard(feeder);
       feeder.received(message.getChildren(), nowNanos);
     } else {
       refuse(link, "a feeder speaks only for its agents", false);

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * long before the leader finds a receipt {@link Overdue}.
  *
  * <p>A feeder has stalled if it has said nothing since a round, while most of the node's feeders
- * have answered it. Slow hosts do not silence it, since it passes on the others' requests for leases. And
- * if the node itself or all of its feeders stand still, nobody is blamed.
+ * have answered it. Slow hosts do not silence it, since it passes on the others' requests for
+ * leases. And if the node itself or all of its feeders stand still, nobody is blamed.
  *
  * <p>Each of its hosts then gets the feed on a spare link to this node, or else from its backup,
  * which may be in another site. Either way the agent reports to its backup.
@@ -49,9 +49,7 @@ final class Detours {
   private final Feeds feeds;
   private final Map<FeederLink, Watch> watches = new LinkedHashMap<>();
   private final ListMultimap<TableKey, Session> links = ArrayListMultimap.create(0, 1);
-
-  /** When any feeder last spoke. */
-  private long heardNanos;
+  private long steppedNanos;
 
   Detours(Ledger ledger, Feeds feeds) {
     this.ledger = ledger;
@@ -67,39 +65,41 @@ final class Detours {
     watches.remove(ifFeeder);
   }
 
-  void heard(FeederLink feeder, long nowNanos) {
+  void heard(FeederLink feeder) {
     Subscriber hosts = feeder.handedHosts();
     Watch watch = watches.computeIfAbsent(feeder, _ -> new Watch());
     watch.spokeAt = hosts == null ? 0 : hosts.position();
     watch.owes = false;
-    heardNanos = nowNanos;
   }
 
   /** Call it after each step of the feeds. Returns the tables that their backups should feed. */
   List<Integer> step(long nowNanos) {
     List<Integer> tables = new ArrayList<>();
+    // What came while the node stood still has yet to be read.
+    boolean wasPaused = isLong(nowNanos - steppedNanos);
+    steppedNanos = nowNanos;
     watches.forEach((feeder, watch) -> {
       Subscriber hosts = feeder.handedHosts();
       if (hosts == null) {
         watch.owes = false;
-      } else if (!watch.owes) {
+      } else if (!watch.owes || wasPaused) {
         watch.owes = hosts.position() > watch.spokeAt;
         watch.owesSinceNanos =
             nowNanos + (hosts.roundTripNanos == Long.MAX_VALUE ? 0 : hosts.roundTripNanos);
         watch.waitedFromNanos = watch.owesSinceNanos;
-      } else if (isLong(watch.waitedFromNanos)
+      } else if (isLong(nowNanos - watch.waitedFromNanos)
           && nowNanos - watch.owesSinceNanos < GIVEN_UP_NANOS
           && haveMostAnswered(watch.spokeAt + 1)) {
-        watch.waitedFromNanos = heardNanos;
-        bypass(feeder, watch, hosts.reportedThrough, tables);
+        watch.waitedFromNanos = nowNanos;
+        bypass(feeder, watch, hosts.reportedThrough, tables, nowNanos);
       }
     });
     return tables;
   }
 
   /** A round usually takes two intervals, and a feeder speaks well before its end. */
-  private boolean isLong(long silentSinceNanos) {
-    return heardNanos - silentSinceNanos > feeds.intervalNanos() * 3 / 2;
+  private boolean isLong(long silenceNanos) {
+    return silenceNanos > feeds.intervalNanos() * 3 / 2;
   }
 
   /** If not, the site is short of time as a whole, and detours would take more. */
@@ -114,7 +114,8 @@ final class Detours {
     return lead >= 0;
   }
 
-  private void bypass(FeederLink feeder, Watch watch, long answered, List<Integer> byBackups) {
+  private void bypass(
+      FeederLink feeder, Watch watch, long answered, List<Integer> byBackups, long nowNanos) {
     long after = Math.max(Math.max(answered, watch.detouredThrough), ledger.firstOpen() - 1);
     // A feeder that has a burst to send is silent because it is busy, and so are the others.
     if (after >= ledger.position() || Transfer.isNeeded(ledger, after)) {
@@ -123,7 +124,7 @@ final class Detours {
     byte[] frame = feeds.frameAfter(after);
     watch.detouredThrough = ledger.position();
     for (Session host : feeder.handedSessions()) {
-      Session spare = spareOf(host);
+      Session spare = spareOf(host, nowNanos);
       if (spare == null) {
         byBackups.add(host.tableNumber(ledger));
       } else {
@@ -133,20 +134,20 @@ final class Detours {
   }
 
   /** The newest comes first, as an older link may be left over from a cut-off. */
-  private @Nullable Session spareOf(Session host) {
+  private @Nullable Session spareOf(Session host, long nowNanos) {
     for (Session other : links.get(host.table).reversed()) {
       if (other.subscriber == null
           && other.incarnation == host.incarnation
           && other.link.writable()
-          && !isStalled(other)) {
+          && !isStalled(other, nowNanos)) {
         return other;
       }
     }
     return null;
   }
 
-  private boolean isStalled(Session session) {
+  private boolean isStalled(Session session, long nowNanos) {
     Watch watch = session.link instanceof ChildLink child ? watches.get(child.feeder) : null;
-    return watch != null && watch.owes && isLong(watch.owesSinceNanos);
+    return watch != null && watch.owes && isLong(nowNanos - watch.owesSinceNanos);
   }
 }

@@ -5,12 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** The subscribers that share a connection, and so a packet: one host, or those of a feeder. */
+/**
+ * The subscribers that share a connection, and so a packet and a window: one host, or those of a
+ * feeder. Any member's report answers for the connection, since a feeder paces each host itself.
+ */
 final class FeedGroup implements Comparable<FeedGroup> {
   final AgentConnection connection;
   final List<Subscriber> members = new ArrayList<>(1);
-
-  /** A feeder's is always open. */
   final FeedWindow window = new FeedWindow();
 
   /** When {@link Rounds} next looks at it. These order it, so they stand while it is queued. */

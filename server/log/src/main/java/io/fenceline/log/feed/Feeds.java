@@ -101,7 +101,7 @@ public final class Feeds {
     if (subscriber.group == null) {
       return news;
     }
-    roundsOf(subscriber).reported(subscriber.group, through, steppedNanos);
+    roundsOf(subscriber).reported(subscriber.group, through, news, steppedNanos);
     return news && (subscriber.isBackup() || !awaited);
   }
 

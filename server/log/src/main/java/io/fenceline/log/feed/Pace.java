@@ -5,14 +5,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fenceline.log.pacing.RunningMedian;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * Says when a node may begin its next round. That is as soon as the last has been answered, and
- * otherwise after half of the time that a round usually takes.
+ * otherwise after half of the time that a link usually needs to answer.
  *
- * <p>A round takes as long as its slowest host, and the others are idle for most of it. So two can
- * be under way at once, and one slow host does not keep the feed from the rest. If the rounds fill
- * a queue, they take longer and grow further apart.
+ * <p>A feeder answers with its slowest host, and the others are idle for most of it. So two can be
+ * under way at once, and one slow host does not keep the feed from the rest. If the rounds fill a
+ * queue, they take longer and grow further apart.
  *
  * <p>All of the node's feeders get a round at one moment. A receipt waits for the last of them, so
  * with a pace of their own it would wait for nearly a whole interval, and not for half of one.
@@ -32,13 +34,23 @@ final class Pace {
 
   private static final int ROUNDS_UNDER_WAY = 2;
 
-  /** It must exceed {@link #ROUNDS_UNDER_WAY}, or no round could be seen to take longer. */
   private static final int INTERVALS_OF_PATIENCE = 4;
+
+  /** The node pays for each link's packet itself, so many links keep its rounds apart. */
+  private static final long PER_LINK_NANOS = 250_000;
+
+  /** So many rounds can still be timed. That is over two seconds of a storm. */
+  private static final int REMEMBERED = 256;
 
   private record Round(long position, long expectedNanos) {}
 
   private final Deque<Round> unanswered = new ArrayDeque<>();
   private final RunningMedian usual = new RunningMedian(ROUNDS_UNDER_WAY * SHORTEST_NANOS);
+
+  /** When each position could first have been answered. */
+  private final SequencedMap<Long, Long> expectedNanos = new LinkedHashMap<>();
+
+  private long leastNanos = SHORTEST_NANOS;
   private long position;
   private long begunNanos;
 
@@ -47,17 +59,31 @@ final class Pace {
    *
    * @param distanceNanos the least time that an answer takes, apart from any queue
    */
-  void begun(long through, long distanceNanos, long nowNanos) {
+  void begun(long through, int links, long distanceNanos, long nowNanos) {
+    leastNanos = Math.clamp(links * PER_LINK_NANOS, SHORTEST_NANOS, LONGEST_NANOS);
     begunNanos = nowNanos;
     if (through > position) {
       position = through;
       unanswered.addLast(new Round(through, nowNanos + distanceNanos));
+      expectedNanos.put(through, nowNanos + distanceNanos);
+    }
+    if (expectedNanos.size() > REMEMBERED) {
+      expectedNanos.pollFirstEntry();
     }
   }
 
-  void answered(long through, long nowNanos) {
+  /** One link has just answered. That counts also if the round no longer waited for it. */
+  void timed(long through, long nowNanos) {
+    Long expected = expectedNanos.get(through);
+    if (expected != null) {
+      usual.add(nowNanos - expected);
+    }
+  }
+
+  /** The rounds up to here wait for no more answers. */
+  void answered(long through) {
     while (!unanswered.isEmpty() && unanswered.getFirst().position <= through) {
-      usual.add(nowNanos - unanswered.removeFirst().expectedNanos);
+      unanswered.removeFirst();
     }
   }
 
@@ -79,6 +105,6 @@ final class Pace {
   }
 
   long intervalNanos() {
-    return Math.clamp(usual.nanos() / ROUNDS_UNDER_WAY, SHORTEST_NANOS, LONGEST_NANOS);
+    return Math.clamp(usual.nanos() / ROUNDS_UNDER_WAY, leastNanos, LONGEST_NANOS);
   }
 }

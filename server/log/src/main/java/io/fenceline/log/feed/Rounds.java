@@ -24,8 +24,8 @@ import java.util.function.Consumer;
  *
  * <p>Every revoke must reach every host, and a packet costs the same whether it holds one revoke or
  * a thousand. So feeds are cumulative: a round sends each connection everything after its position.
- * A host gets that once its {@link FeedWindow} is open. A feeder gets it at once, and keeps its
- * hosts' windows itself.
+ * A link gets that once its {@link FeedWindow} is open. A feeder's opens after each interval, so it
+ * closes only if the rounds have stopped waiting for that feeder.
  *
  * <p>A receipt waits for the last host, so feeding the others more often would only take time from
  * it. The rounds therefore keep to a {@link Pace}.
@@ -112,7 +112,10 @@ final class Rounds {
   }
 
   /** Takes a member's report, which may open its window. */
-  void reported(FeedGroup group, long through, long nowNanos) {
+  void reported(FeedGroup group, long through, boolean isNews, long nowNanos) {
+    if (isNews) {
+      pace.timed(through, nowNanos);
+    }
     if (group.window.answered(through) && group.dueNanos - nowNanos > 0 && queued.remove(group)) {
       queue(group, nowNanos);
     }
@@ -131,7 +134,7 @@ final class Rounds {
   /** Begins a round, for the ledger as it will be when each connection's turn comes. */
   void begin(long nowNanos) {
     if (subscribers > FeedWindow.FEW_HOSTS) {
-      pace.begun(ledger.position(), farthestNanos, nowNanos);
+      pace.begun(ledger.position(), groups.size(), farthestNanos, nowNanos);
     }
     lastFarthestNanos = farthestNanos;
     farthestNanos = 0;
@@ -162,7 +165,7 @@ final class Rounds {
       sendBurst(nowNanos);
     }
     answers.settle(2 + subscribers / HOSTS_PER_STRAGGLER, isAnyDue(nowNanos), nowNanos);
-    pace.answered(answers.nearlyThrough(), nowNanos);
+    pace.answered(answers.nearlyThrough());
   }
 
   private boolean isAnyDue(long nowNanos) {
@@ -176,7 +179,10 @@ final class Rounds {
     int packets = 0;
     while (packets < PACKETS_AT_ONCE && isAnyDue(nowNanos) && queued.first().turn <= lastTurn) {
       FeedGroup group = queued.removeFirst();
-      long closedNanos = group.window.nanosUntilOpen(nowNanos);
+      long closedNanos =
+          group.window.nanosUntilOpen(
+              group.connection.isFeeder() ? pace.intervalNanos() : FeedWindow.SILENT_NANOS,
+              nowNanos);
       if (closedNanos > 0) {
         queue(group, nowNanos + closedNanos);
       } else {
@@ -204,6 +210,7 @@ final class Rounds {
     boolean writable = group.connection.writable();
     boolean hasAll = true;
     long through = whole.position();
+    int feeds = 0;
     int bytes = 0;
     // Every host that a receipt waits for has these, so a backup need not send them.
     long sealed = ledger.firstOpen() - 1;
@@ -222,10 +229,12 @@ final class Rounds {
         subscriber.wanted &= !batch.end.equals(whole);
         hasAll &= batch.end.equals(whole);
         through = Math.min(through, batch.end.position());
+        feeds++;
         bytes = Math.max(bytes, batch.frame.length);
       }
     }
-    if (bytes > 0 && !group.connection.isFeeder() && subscribers > FeedWindow.FEW_HOSTS) {
+    // The window must not close on a newcomer's answer alone.
+    if (feeds == group.members.size() && subscribers > FeedWindow.FEW_HOSTS) {
       group.window.sent(through, distanceNanos, nowNanos);
     }
     if (hasAll) {

@@ -87,11 +87,11 @@ class ParentsTest {
     assertThat(fewestOfOthers).as("one for each beat of 10 ms").isGreaterThan(2_000 / 10 * 9 / 10);
   }
 
-  /** One round's packets take each feeder 40 ms. */
+  /** One round's packets take each feeder 34 ms. */
   @Test
   void feedersThatReadTheirAnswersLateMakeNoMoreWork() {
     Fleet fleet = new Fleet(1, 252, 3);
-    fleet.world.feeders.forEach(feeder -> fleet.world.network.limitPackets(feeder.machine, Integer.getInteger("pps", 4_200)));
+    fleet.world.feeders.forEach(feeder -> fleet.world.network.limitPackets(feeder.machine, 5_000));
     fleet.storm(4);
     long began = fleet.time.now();
 

@@ -24,6 +24,7 @@ or on the loop reached 1%. The rise of 15% in 0.6.0 was not traced, since no ear
 - **One reading of the time serves a step's requests.** It was a sixth of the loop's samples, since each lone grant made its own.
 - **The threads of heartbeats and entries have the loop's priority.** In the burst that cost the term they had waited two to four times as long as they ran. Lowering the readers' priority needs no permission, but on a shared machine it
   would put them behind every other process. The library starts those threads itself, so they are found by name.
+  In one national run of bursts before and one after, which also differ by other changes, the leader's threads for outgoing links waited 0.25 and 0.12 cores, and receipts took 807 / 1,336 and 731 / 1,200 ms. Neither run had an election.
 
 With the first two and the client's joined grants, the log used 6.5 cores at the peak, and the leader 1.5. **The target is missed.**
 

@@ -30,7 +30,7 @@ A later stage's task, as of `thenRunAsync`, does not mark itself as started, and
 while its code was still running. So `StageExecutor` puts it into a `FutureTask` as it is submitted, and tells the job
 of that. It costs two objects for each such stage of a listener's, which was not timed.
 
-## Why a part is open
+## Why a handler was left open at first
 
 The code of a handler, as of `whenCompleteAsync`, is called even if it is refused. To run its task for it would call that
 code on a thread that its executor did not choose, which could race with state that is confined there. That was not built.
@@ -42,8 +42,16 @@ skips a handler whose future is done, so one that was still queued would never r
 `OffsetsIT.aRefusedTasksFutureCompletesBehindAWrappingExecutor` and `andBehindOneThatKeepsItInAList` each failed without
 its fix. `evenIfTheApplicationMadeTheFutureItself` was an expected failure until then, and so was
 `orAnExecutorPassesAFuturesTaskOnLater`.
-So was `orAnExecutorPassesAStagesTaskOnLater`. `orAHandlersTask` is the one for what is open.
+So was `orAnExecutorPassesAStagesTaskOnLater`. So was `orAHandlersTask`.
 
 ## Two more designs, on paper
 Giving the handler's task to its executor again does not help, since the executor is the very one that shelves it. Failing the future and
-calling the handler later would run the next stages before a handler that is only queued, and drop what `handle` returns. Neither was built.
+calling the handler later would run the next stages before a handler that is only queued, and drop what `handle` returns. Neither was built at first.
+
+## The handler's fix
+The second of those was built in the end, as `HandlerExecutor`. Once a task's refusal has spoiled the job, the future of each handler that has not started fails.
+If its task runs after all, it calls the handler with that failure, on the executor's own thread, where the JDK would have skipped it.
+`andAHandlerThatWasOnlyQueuedIsStillCalledOnce` shows that.
+
+The price is the one named above, and only a job that is spoiled pays it: later handlers can run before one that is queued, and what `handle` returns is dropped.
+A handler whose task the application's executor has dropped is never called, as without the starter. Nor is a minimal stage's future failed, since the JDK allows that to nobody.

@@ -22,6 +22,9 @@ final class Futures {
           "java\\.util\\.concurrent\\.(CompletableFuture(\\$\\w+)?\\.(\\w+(Stage|Now)|claim|completeAsync)"
               + "|(AbstractExecutorService|ExecutorCompletionService)\\.(submit|invokeAll))");
 
+  private static final Pattern STAGE_EXECUTORS =
+      Pattern.compile(".*\\.intercept\\.(Stage|Handler)Executor");
+
   private static final ClassValue<List<Field>> INNER_TASKS =
       new ClassValue<>() {
         @Override
@@ -61,7 +64,7 @@ final class Futures {
   private static boolean isSubmittingFuture() {
     return STACK.walk(frames ->
         frames
-            .filter(frame -> !frame.getClassName().endsWith(".intercept.StageExecutor"))
+            .filter(frame -> !STAGE_EXECUTORS.matcher(frame.getClassName()).matches())
             .takeWhile(frame -> !frame.getClassName().startsWith("io.fenceline.guard."))
             .filter(frame -> frame.getClassName().startsWith("java.util.concurrent."))
             .anyMatch(frame ->

@@ -149,6 +149,14 @@ record HookPoint(
           "orAcceptStage",
           "orRunStage");
 
+  private static final HookPoint HANDLERS =
+      at(
+          FUTURE,
+          "uniHandleStage",
+          "uniWhenCompleteStage",
+          "uniExceptionallyStage",
+          "uniComposeExceptionallyStage");
+
   /** These follow an effect's data. */
   private static final List<HookPoint> EFFECTS =
       List.of(
@@ -229,13 +237,8 @@ record HookPoint(
           STAGES.onEnter(Operand.ARGUMENT, TaskHooks::addingStage),
           STAGES.onEnter(Operand.EXECUTOR, TaskHooks::staging),
           tasks("com/google/common/util/concurrent/SequentialExecutor", "execute"),
-          at(
-                  FUTURE,
-                  "uniHandleStage",
-                  "uniWhenCompleteStage",
-                  "uniExceptionallyStage",
-                  "uniComposeExceptionallyStage")
-              .onEnter(Operand.ARGUMENT, TaskHooks::handling),
+          HANDLERS.onEnter(Operand.ARGUMENT, TaskHooks::handling),
+          HANDLERS.onEnter(Operand.EXECUTOR, TaskHooks::stagingHandler),
           at(
                   List.of(
                       STREAM + "ReferencePipeline",

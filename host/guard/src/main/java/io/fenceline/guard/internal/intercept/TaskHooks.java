@@ -73,6 +73,9 @@ final class TaskHooks {
   /** The owner of the task of which this thread is making a future. */
   private static final ThreadLocal<@Nullable TaskOwner> MAKING = new ThreadLocal<>();
 
+  /** The handler that this thread has just wrapped, until its executor has been seen to. */
+  private static final ThreadLocal<@Nullable Object> HANDLER = new ThreadLocal<>();
+
   private TaskHooks() {}
 
   private static boolean isTask(Class<?> type) {
@@ -141,11 +144,13 @@ final class TaskHooks {
       return executor;
     }
     MAKING.remove();
-    return executor instanceof Executor given
-            && !Callers.isJdk(given.getClass())
-            && owner.answersForEveryTask()
+    return executor instanceof Executor given && mayWrapTasks(given, owner)
         ? new StageExecutor(given, owner)
         : executor;
+  }
+
+  private static boolean mayWrapTasks(Executor executor, TaskOwner owner) {
+    return !Callers.isJdk(executor.getClass()) && owner.answersForEveryTask();
   }
 
   /** A {@code HandOff} of a function cannot know how often it is to be called, but a stage does. */
@@ -214,9 +219,25 @@ final class TaskHooks {
     if (handler == null) {
       return null;
     }
-    return isHandedOff(handler) && !TaskWrapper.isAmbiguous(handler)
-        ? TaskWrapper.ofHandler(handler, source)
-        : keptApart(handler);
+    if (!isHandedOff(handler) || TaskWrapper.isAmbiguous(handler)) {
+      return keptApart(handler);
+    }
+    Object carried = TaskWrapper.ofHandler(handler, source);
+    HANDLER.set(carried);
+    return carried;
+  }
+
+  /** As {@link #staging}, after {@link #handling}. */
+  static @Nullable Object stagingHandler(@Nullable Object source, @Nullable Object executor) {
+    Object handler = HANDLER.get();
+    if (handler == null) {
+      return executor;
+    }
+    HANDLER.remove();
+    TaskOwner owner = TaskOwner.of(Permit.current());
+    return owner != null && executor instanceof Executor given && mayWrapTasks(given, owner)
+        ? new HandlerExecutor(given, owner, failure -> TaskWrapper.tell(handler, failure))
+        : executor;
   }
 
   static boolean isHandedOff(Object task) {

@@ -203,6 +203,19 @@ final class TaskWrapper {
         : carryHandler(handler, new TaskWrapper());
   }
 
+  /** Calls what {@link #ofHandler} has returned. */
+  static void tell(Object handler, Throwable failure) {
+    if (handler instanceof Function) {
+      var unused = ((Function<Throwable, @Nullable Object>) handler).apply(failure);
+    } else if (handler instanceof BiFunction) {
+      var unused =
+          ((BiFunction<@Nullable Object, Throwable, @Nullable Object>) handler)
+              .apply(null, failure);
+    } else {
+      ((BiConsumer<@Nullable Object, Throwable>) handler).accept(null, failure);
+    }
+  }
+
   private static Object carryHandler(Object handler, TaskWrapper carried) {
     Permit origin = Permit.current();
     return around(

@@ -126,6 +126,7 @@ class Tasks {
   @KafkaListener(id = "${topic}-defers", topics = "${topic}-defers", autoStartup = "false")
   @KafkaListener(id = "${topic}-postpones", topics = "${topic}-postpones", autoStartup = "false")
   @KafkaListener(id = "${topic}-shelves", topics = "${topic}-shelves", autoStartup = "false")
+  @KafkaListener(id = "${topic}-lingers", topics = "${topic}-lingers", autoStartup = "false")
   void queueWrapped(ConsumerRecord<String, String> job) {
     if (job.value() == null) {
       queue(job);
@@ -158,6 +159,12 @@ class Tasks {
         switch (job.topic().replaceFirst(".*-", "")) {
           case "postpones" -> source.thenRunAsync(code, later::add);
           case "shelves" -> source.whenCompleteAsync((result, failure) -> {}, later::add);
+          case "lingers" -> {
+            // This task's refusal comes while the handler's is still queued behind it.
+            worker.execute(code);
+            yield source.whenCompleteAsync(
+                (result, failure) -> Clinic.say("handled " + job.key()), secured);
+          }
           case "defers" -> CompletableFuture.runAsync(code, later::add);
           default -> CompletableFuture.runAsync(code, outer);
         };

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.Ticket;
 import io.fenceline.encryption.KeyRing;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -452,12 +451,17 @@ class OffsetsIT extends ClinicWithBroker {
   }
 
   @Test
-  @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
   void orAHandlersTask() throws Exception {
     assertRefusedFutureCompletes(Boot.BOOT4, "shelves");
   }
 
-  private static void assertRefusedFutureCompletes(Boot boot, String name) throws Exception {
+  @Test
+  void andAHandlerThatWasOnlyQueuedIsStillCalledOnce() throws Exception {
+    Patient patient = assertRefusedFutureCompletes(Boot.BOOT4, "lingers");
+    assertThat(site.app(Boot.BOOT4).said("handled " + patient.id())).isOne();
+  }
+
+  private static Patient assertRefusedFutureCompletes(Boot boot, String name) throws Exception {
     App app = site.app(boot);
     String topic = newTopic(boot, name);
     Patient patient = site.patient();
@@ -475,6 +479,7 @@ class OffsetsIT extends ClinicWithBroker {
     assertThat(app.said("ran " + patient.id())).as("runs of the revoked task").isZero();
     assertThat(app.said("completed " + patient.id())).as("ends of its future").isOne();
     awaitCommitted(boot, topic, 2);
+    return patient;
   }
 
   @ParameterizedTest

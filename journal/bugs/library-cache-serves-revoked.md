@@ -36,3 +36,7 @@ and an [encrypted value](../encrypted-values.md) is safe in all of them.
 ## Test
 `GateIT.librarysCacheGivesNothingAfterTheReceipt` tries ten ways to fill three kinds of cache. Its first was an expected
 failure. `LibraryCachesIT` has the other two libraries, and failed without their hooks. `OpenBugsIT` keeps that failure for Jackson's `LRUMap`.
+
+## A last look
+An audit found no fix either, and nothing further was built. A run in which a library's map holds Ann's row, and one in which it holds a list of codes, make the same calls that the
+guard can see. So any rule must refuse both or neither, and frameworks fill such maps under whichever request comes first.

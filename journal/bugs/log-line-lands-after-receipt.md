@@ -53,3 +53,13 @@ fix that keeps valid lines.
 ## Why the rest stays open
 This is from reading. An appender that gathers lines is [a library's buffer](refused-bytes-leave-with-next-patient.md), and has no general fix. A guard with no direct effects has no timer, so nothing bounds a
 write once its check has passed. The only way left is to withhold every line that has tickets there, and every write to a declared destination. That loses valid logs, and undoes what a declaration is for, so it was not built.
+
+## The audit's proposal
+It was to withhold ticketed text from every unknown appender until that is declared, and every such line in a guard with no direct effects. Neither was built, for these reasons, which are from reading.
+
+An appender that sends what it has gathered from a thread of its own has no permit there, so the gate refuses it already unless its destination is declared. Its users would lose
+every request's lines at the upgrade, add a second declaration, and have the same leak as before. What would be gained is the appender that sends a batch on the thread of whoever logs next.
+
+A guard with no direct effects now holds a permit without a timer for each line, as for [a Unix socket's reader](unix-socket-is-read-after-receipt.md). The receipt so waits until 2 s after
+the line began, and no text is lost. `HeldLinesIT.receiptWaitsAWhileForALineOfAGuardWithNoDirectEffects` failed without it. Its first version passed without the fix too,
+since it let the line go after a fixed time that a cold revoke outlasted. It costs one more permit for each such line.

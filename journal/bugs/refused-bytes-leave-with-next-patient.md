@@ -42,3 +42,14 @@ A JDK buffer above a stream that keeps its targets in an array, a collection or 
 Apache's. It used an XML writer until `GateIT.sharedXmlWriterSendsEachJobsTextOnlyUnderItsOwnTickets` took that case over.
 `GateIT.sharedGeneratorSendsEachJobsBytesOnlyUnderItsOwnTickets` covers Jackson 2 and 3 and Okio, and failed without the
 hook.
+
+## The callback's half
+A unit of work's bytes stayed in a JDK buffer above a stream that passes them to a callback, since the guard found no descriptor beneath it. So did an effect's
+bytes in a compressor there. An audit proposed to treat every unknown stream as an output. That was cut down by reading: a servlet's response and Kafka's own
+buffers are such streams too, and a flush after each write would send a response's head before its handler was done.
+
+`SideWays.reachesCallback` takes a stream of the application's that holds no other stream, and a library's that holds one of the JDK's functions. A unit's write
+above one is flushed at once, so the callback's own write meets the gate under the writer's tickets. It costs a flush for each such write, which was not timed.
+A library's stream with a callback of its own type is still that library's buffer.
+
+`SharedBuffersIT.bufferAboveACallbackKeepsNothingOfAUnits` and `compressorAboveACallbackKeepsNothingOfAnEffects` both failed without it.

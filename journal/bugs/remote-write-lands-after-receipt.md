@@ -37,3 +37,12 @@ one of those cannot be opened.
 `OpenBugsIT.storeThatIsSlowGetsNothingAfterTheReceipt` is an expected failure. `NetworkFilesIT` mounts a FUSE file
 under GlusterFS's name, which passes bytes on only at a sync or a close. No real network file system was at hand, so the
 other three are known only by their numbers in Linux's headers.
+
+## Mounts of object stores
+These had passed for local disks. A write, a copy or a move under a permit is now refused on any FUSE mount that is not known to be local or safe to sync, unless its path
+is declared. That reverses the choice above for these mounts, because no sync protects them. A program that keeps encrypted values there needs one declaration.
+SSHFS is synced. The lists of FUSE types are from memory of those tools, and none of them was run.
+
+`NetworkFilesIT.mountOfAnObjectStoreTakesNothingUnderATicketUntilItIsDeclared` mounts its file under the name of s3fs, and failed without the fix. It costs
+one more lookup for each write to a file's stream, and a `statfs` for each copy or move. A sync after a copy to a network file system was not built, since the test's mount is
+one file, which a copy cannot replace.

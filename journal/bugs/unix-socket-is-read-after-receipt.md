@@ -38,3 +38,10 @@ the original is closed and the queue is empty.
 
 ## Test
 The two tests of a reader in `LimitsIT`. `OpenBugsIT.readerOfAUnixSocketGetsNothingAfterTheReceipt` is an expected failure.
+
+## Two more attempts
+- **A smaller queue.** With the least `SO_SNDBUF`, a stalled reader's queue fell from 238 kB to 8.7 kB. But sending 512 MiB took 0.62 to 0.75 s of the sender's processor in place
+  of 0.10 to 0.17 s, in three runs each, and a whole record still fits. That was not worth five times the cost for every program that reaches PostgreSQL in this way.
+- **Saying so in the receipt,** as an audit proposed. This is from reading. A receipt lists the components of the registry's version at its revoke, so a mark that is made when the wait
+  runs out reaches only later receipts. To mark a component at its first such write would work with today's formats, as for a plain topic, but would call every user of a
+  Unix socket not fully guarded. The receipt does name the component under `open_work`. A true answer needs a field there, from the guard's slot to both verifiers.

@@ -8,12 +8,14 @@ import ch.qos.logback.core.encoder.EchoEncoder;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Child;
+import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -62,6 +65,50 @@ class HeldLinesIT extends OnCluster {
 
   private final CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
   private final BlockingQueue<String> written = new LinkedBlockingQueue<>();
+
+  @Test
+  void receiptWaitsAWhileForALineOfAGuardWithNoDirectEffects() throws Exception {
+    var isWriting = new CompletableFuture<Boolean>();
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(
+        new StreamHandler() {
+          @Override
+          public synchronized void publish(LogRecord line) {
+            isWriting.complete(true);
+            mayWrite.join();
+            written.add(line.getMessage());
+          }
+        });
+    // The wait is counted from the line's start, and a cluster's first revoke is slow.
+    revoke();
+    grant();
+    var options = GuardOptions.of(host.directory(), "untimed", "test", "tests");
+    try (Guard untimed = Guard.open(options.withEnforcement(Enforcement.RECEIVER))) {
+      untimed.awaitLease(PATIENCE);
+      var unit = new UnitOfWork(untimed);
+      unit.add(List.of(ticket));
+      Future<Boolean> logging =
+          inBackground(() -> {
+            try (Permit.Scope current = unit.makeCurrent()) {
+              logger.severe(SECRET);
+              return true;
+            }
+          });
+      isWriting.get();
+      var unused =
+          inBackground(() -> {
+            Wait.until(
+                "the revoke", PATIENCE, () -> !untimed.findRevoked(List.of(ticket)).isEmpty());
+            Thread.sleep(300);
+            return mayWrite.complete(true);
+          });
+      assertThat(revoke().openWork()).as("the work that the receipt waited for").hasSize(1);
+      List<String> atReceipt = List.copyOf(written);
+      logging.get();
+      assertThat(atReceipt).as("the lines at the receipt").containsExactly(SECRET);
+    }
+  }
 
   @Test
   void lineInTheJdksQueueIsWithheld() throws Exception {

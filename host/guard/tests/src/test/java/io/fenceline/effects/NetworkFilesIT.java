@@ -35,7 +35,7 @@ class NetworkFilesIT extends OnCluster {
   private static final List<String> WAYS = List.of("stream", "buffer", "channel", "random", "sink");
 
   private static final String MOUNT =
-      "exec 3<>/dev/fuse; : >\"$0\"; mount -i -t fuse.glusterfs"
+      "exec 3<>/dev/fuse; : >\"$0\"; mount -i -t %s"
           + " -o fd=3,rootmode=100000,user_id=0,group_id=0 lazy \"$0\";";
 
   @Test
@@ -74,13 +74,32 @@ class NetworkFilesIT extends OnCluster {
     }
   }
 
+  @Test
+  void mountOfAnObjectStoreTakesNothingUnderATicketUntilItIsDeclared() throws Exception {
+    Path server = directory.resolve("server");
+    try (Child writer = start(server, "fuse.s3fs")) {
+      for (String way : List.of("stream", "buffer", "channel", "random", "sink", "copy")) {
+        assertThat(writer.ask("effect " + way)).as(way).isEqualTo("told to declare");
+        assertThat(writer.ask("unit " + way)).as(way).isEqualTo("told to declare");
+      }
+      assertThat(writer.ask("declared stream")).isEqualTo("written");
+      writer.endInput();
+    }
+    assertThat(server).hasContent("declared stream");
+  }
+
   private Child start(Path server) throws Exception {
+    return start(server, "fuse.glusterfs");
+  }
+
+  private Child start(Path server, String type) throws Exception {
+    String mount = MOUNT.formatted(type);
     String file = directory.resolve("file").toString();
-    try (Child trial = Child.interactive(List.of("unshare", "--mount", "sh", "-ec", MOUNT, file))) {
+    try (Child trial = Child.interactive(List.of("unshare", "--mount", "sh", "-ec", mount, file))) {
       assumeTrue(trial.process().waitFor() == 0, "this user can mount no FUSE file system");
     }
     fixture(server, new byte[0]);
-    String script = MOUNT + " \"$@\" serves <&3 & exec 3<&-; \"$@\" writes \"$0\" || :; kill $!";
+    String script = mount + " \"$@\" serves <&3 & exec 3<&-; \"$@\" writes \"$0\" || :; kill $!";
     var command = new ArrayList<>(List.of("unshare", "--mount", "sh", "-ec", script, file));
     command.addAll(Child.javaCommand(Program.class.getName(), host.directory(), ticket, server));
     return Child.interactive(command);
@@ -108,17 +127,23 @@ class NetworkFilesIT extends OnCluster {
               "buffer", new BufferedOutputStream(new FileOutputStream(path.toFile(), true))::write,
               "channel", Files.newOutputStream(path, StandardOpenOption.APPEND)::write,
               "random", new RandomAccessFile(path.toFile(), "rw")::write,
-              "sink", GuardedFile.append(path)::write);
+              "sink", GuardedFile.append(path)::write,
+              "copy", bytes -> Files.copy(Path.of(args[2]), path));
       var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         String[] words = line.split(" ", -1);
         own.awaitLease(PATIENCE);
+        if (words[0].equals("declared")) {
+          Gate.declare("file:" + path);
+          words[0] = "effect";
+        }
         try {
           write(own, ticket, words[0], ways.get(words[1]), line.getBytes(UTF_8));
           System.out.println("written");
         } catch (IOException | UncheckedIOException failure) {
           failure.printStackTrace();
-          System.out.println("failed");
+          System.out.println(
+              failure.toString().contains("or declare") ? "told to declare" : "failed");
         }
       }
       own.close();

@@ -33,6 +33,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -454,6 +455,41 @@ class SharedBuffersIT extends OnCluster {
       guard.run(othersTicket, permit -> out.write("valid"));
     }
     assertThat(path).hasContent("early valid");
+  }
+
+  private static OutputStream callingBack(OutputStream real) {
+    Guard.HandOver<byte[], IOException> callback = real::write;
+    return new OutputStream() {
+      @Override
+      public void write(int b) throws IOException {
+        write(new byte[] {(byte) b}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        callback.accept(Arrays.copyOfRange(bytes, offset, offset + length));
+      }
+    };
+  }
+
+  @Test
+  void bufferAboveACallbackKeepsNothingOfAUnits() throws Exception {
+    bufferAboveAnUnknownStreamKeepsNothingOfAUnits(SharedBuffersIT::callingBack);
+    grant();
+    bufferAboveAnUnknownStreamKeepsNothingOfAUnits(real -> tee(callingBack(real)));
+  }
+
+  @Test
+  void compressorAboveACallbackKeepsNothingOfAnEffects() throws Exception {
+    Path path = directory.resolve("shared");
+    try (OutputStream file = new FileOutputStream(path.toFile())) {
+      var out = new DeflaterOutputStream(callingBack(file));
+      guard.run(ticket, permit -> out.write("early".getBytes(UTF_8)));
+      revoke();
+    }
+    try (var in = new InflaterInputStream(Files.newInputStream(path))) {
+      assertThat(in.readNBytes(5)).asString(UTF_8).isEqualTo("early");
+    }
   }
 
   @ParameterizedTest

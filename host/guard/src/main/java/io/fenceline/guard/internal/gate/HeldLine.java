@@ -1,9 +1,11 @@
 package io.fenceline.guard.internal.gate;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ public final class HeldLine {
 
   /** Beyond it, a line's permit stands for every grant, so any revoke ends a stuck printer. */
   private static final int MAX_TICKETS_SHOWN = Guard.MAX_OPEN_TICKETS / 2;
+
+  private static final EffectOptions WAITING =
+      EffectOptions.receiverEnforced(Duration.ofSeconds(2)).withReceiverClock().withAbort(() -> {});
 
   /** The work that logged a line. */
   public record Author(Guard guard, List<Ticket> tickets) {}
@@ -36,7 +41,17 @@ public final class HeldLine {
     } catch (Refused why) {
       objection = why;
     } catch (IllegalStateException | IllegalArgumentException noDirectEffects) {
+      permit = beginWait(author);
       objection = WriteGate.failedCheck(author.guard(), author.tickets());
+    }
+  }
+
+  /** With no kill timer, receipts can only wait a while for a line that is stuck. */
+  private static @Nullable Permit beginWait(Author author) {
+    try (Permit.Scope own = Permit.outside()) {
+      return author.guard().begin(author.tickets(), WAITING);
+    } catch (Refused | IllegalStateException | IllegalArgumentException leftToTheCheck) {
+      return null;
     }
   }
 

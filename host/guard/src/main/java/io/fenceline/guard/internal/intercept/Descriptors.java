@@ -87,7 +87,7 @@ final class Descriptors {
   }
 
   /** False for a subclass of a stream that has a destination of its own, such as memory. */
-  private static boolean isBare(Class<?> type) {
+  static boolean isBare(Class<?> type) {
     return Callers.isJdk(type)
         ? type == OutputStream.class || type == Writer.class
         : isBare(requireNonNull(type.getSuperclass()));

@@ -81,7 +81,8 @@ final class FileHooks {
             && out.getClass().getClassLoader() == null
             && !(out instanceof ByteArrayOutputStream))
         || Descriptors.beneath(out) != null
-        || (out != null && !SideWays.from(Descriptors.stack(out)).isEmpty());
+        || (out != null && !SideWays.from(Descriptors.stack(out)).isEmpty())
+        || (out != null && SideWays.reachesCallback(Descriptors.stack(out)));
   }
 
   static void flushed(@Nullable Object buffer) {

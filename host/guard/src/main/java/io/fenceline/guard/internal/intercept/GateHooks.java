@@ -64,7 +64,8 @@ final class GateHooks {
   /**
    * Holds a write to a buffer for its own descriptor and for each {@linkplain SideWays side way}
    * that needs a permit. Its bytes then do not stay in the buffer, and no branch is refused once
-   * another has them. Returns false if it has no such side way.
+   * another has them. They are passed on to a callback too, whose own write then meets the gate
+   * under this thread's tickets. Returns false if it has neither.
    */
   private static boolean holdBranches(Flushable buffer) throws IOException {
     if (Permit.current() == null || WriteGate.passesThread()) {
@@ -77,16 +78,18 @@ final class GateHooks {
         sides.add(aside);
       }
     }
-    if (sides.isEmpty() || WriteGate.tickets().isEmpty()) {
+    boolean callsBack = WriteGate.isEnforcing() && SideWays.reachesCallback(stack);
+    if ((sides.isEmpty() && !callsBack) || WriteGate.tickets().isEmpty()) {
       return false;
     }
     Object bottom = Descriptors.bottom(stack);
-    holdAll(buffer, bottom, sides);
+    holdAll(buffer, bottom, sides, callsBack);
     HeldWrite.filling(bottom, buffer);
     return true;
   }
 
-  private static void holdAll(Flushable buffer, Object bottom, List<FileDescriptor> sides)
+  private static void holdAll(
+      Flushable buffer, Object bottom, List<FileDescriptor> sides, boolean callsBack)
       throws IOException {
     List<Object> targets = new ArrayList<>(List.of(bottom));
     var side = new SideHold();
@@ -102,6 +105,10 @@ final class GateHooks {
         if (side.isHeld() || HeldWrite.covers(aside)) {
           targets.add(aside);
         }
+      }
+      if (all == null && callsBack && !HeldWrite.covers(bottom)) {
+        // It needs no permit of its own, but its buffers must be flushed.
+        all = () -> {};
       }
       HeldWrite.enterAll(targets, all, side);
       entered = true;

@@ -75,6 +75,7 @@ final class GatePoints {
 
   private void addPaths() {
     held(GateHooks::placing, FILES, "copy", "move");
+    points.add(at(FILES, "copy", "move").onEnter(ALL_ARGUMENTS, NetworkFiles::placing));
     held(GateHooks::placing, "java/io/File", "renameTo");
     held(GateHooks::linking, FILES, "createLink", "createSymbolicLink");
     held(GateHooks::writingAttribute, ATTRIBUTES, "write");
@@ -89,6 +90,7 @@ final class GatePoints {
 
   private void ofFileStream(String owner, String... methods) {
     held(GateHooks::writingStream, owner, methods);
+    points.add(at(owner, methods).onEnter(NetworkFiles::writingStream));
     points.add(at(owner, methods).afterwards(NetworkFiles::wroteStream));
   }
 

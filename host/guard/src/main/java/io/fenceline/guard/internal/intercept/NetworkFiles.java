@@ -3,19 +3,27 @@ package io.fenceline.guard.internal.intercept;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.gate.Exemptions;
+import io.fenceline.guard.internal.gate.Output;
+import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.NetworkFileSystems;
+import io.fenceline.guard.internal.linux.NetworkFileSystems.Landing;
 import io.fenceline.guard.spi.Syncs;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Syncs each write under a permit to a network file system, so that it has landed when it returns.
- * The kernel would send it when it liked, even after its writer's death.
+ * The kernel would send it when it liked, even after its writer's death. A write that no sync could
+ * make land is refused.
  */
 public final class NetworkFiles {
   private static final Syncs LOCAL = new Syncs();
+  private static final Syncs UNSYNCABLE = new Syncs();
   private static final WeakIdentityMap<Syncs> KNOWN = new WeakIdentityMap<>();
 
   /** That of the channel which this thread is writing to, if it needs a sync. */
@@ -32,6 +40,46 @@ public final class NetworkFiles {
     return () -> IN_SINK.set(before);
   }
 
+  static void writingStream(@Nullable Object stream) throws IOException {
+    FileDescriptor descriptor = hasPermit() ? Descriptors.beneath(stream) : null;
+    if (descriptor != null) {
+      requireSyncable(descriptor);
+    }
+  }
+
+  /** For a copy or a move, which the JDK makes in native code. */
+  static @Nullable Object placing(@Nullable Object unused, @Nullable Object arguments)
+      throws IOException {
+    Path target =
+        arguments instanceof Object[] all && all[1] instanceof Path path && hasPermit()
+            ? path.toAbsolutePath()
+            : null;
+    if (target != null && target.getFileSystem().equals(FileSystems.getDefault())) {
+      Path place = Files.exists(target) ? target : target.getParent();
+      if (place != null && NetworkFileSystems.landingOf(place) == Landing.UNKNOWN) {
+        refuse(Outputs.of(target));
+      }
+    }
+    return null;
+  }
+
+  private static void requireSyncable(FileDescriptor descriptor) throws IOException {
+    if (syncsOf(descriptor).equals(UNSYNCABLE)) {
+      refuse(Outputs.of(descriptor));
+    }
+  }
+
+  private static void refuse(Output output) throws IOException {
+    if (!output.isFree()) {
+      String why =
+          "the guard refused a write to a FUSE mount, which may upload it after the receipt. Use"
+              + " the store's own client, or declare \"%s\" if it gets no patient data, or only"
+              + " encrypted values";
+      WriteGate.refuseUse(
+          output.destination(), new IOException(why.formatted(output.destination().declaration())));
+    }
+  }
+
   static void wroteStream(@Nullable Object stream) throws IOException {
     FileDescriptor descriptor = hasPermit() ? Descriptors.beneath(stream) : null;
     if (descriptor != null && needsSync(descriptor)) {
@@ -42,8 +90,11 @@ public final class NetworkFiles {
   static @Nullable Object writingDescriptor(@Nullable Object unused, @Nullable Object arguments)
       throws IOException {
     FileDescriptor descriptor = GateHooks.last(FileDescriptor.class, arguments);
-    if (descriptor != null && hasPermit() && needsSync(descriptor)) {
-      WRITING.set(descriptor);
+    if (descriptor != null && hasPermit()) {
+      requireSyncable(descriptor);
+      if (needsSync(descriptor)) {
+        WRITING.set(descriptor);
+      }
     }
     return null;
   }
@@ -62,7 +113,8 @@ public final class NetworkFiles {
   }
 
   private static boolean needsSync(FileDescriptor descriptor) throws IOException {
-    return !syncsOf(descriptor).equals(LOCAL) && !Outputs.of(descriptor).isFree();
+    Syncs syncs = syncsOf(descriptor);
+    return !syncs.equals(LOCAL) && !syncs.equals(UNSYNCABLE) && !Outputs.of(descriptor).isFree();
   }
 
   private static Syncs syncsOf(FileDescriptor descriptor) {
@@ -70,8 +122,15 @@ public final class NetworkFiles {
     if (known != null) {
       return known;
     }
-    boolean isRemote =
-        NetworkFileSystems.have(new Descriptor(Descriptors.number(descriptor)).path());
-    return KNOWN.computeIfAbsent(descriptor, () -> isRemote ? new Syncs() : LOCAL);
+    Landing landing =
+        NetworkFileSystems.landingOf(new Descriptor(Descriptors.number(descriptor)).path());
+    return KNOWN.computeIfAbsent(
+        descriptor,
+        () ->
+            switch (landing) {
+              case AT_WRITE -> LOCAL;
+              case AT_SYNC -> new Syncs();
+              case UNKNOWN -> UNSYNCABLE;
+            });
   }
 }

@@ -52,6 +52,31 @@ final class SideWays {
         }
       };
 
+  /**
+   * A stream of the application's that holds no other, or a library's that holds a function. Any
+   * other of a library's is taken for that library's buffer, which a flush might send too soon.
+   */
+  private static final ClassValue<Boolean> CALLS_BACK =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          if (Callers.isJdk(type)
+              || ApplicationCode.isFencelines(type)
+              || !Descriptors.isBare(type)) {
+            return false;
+          }
+          try {
+            return ApplicationCode.mayContain(type)
+                ? LINKS.get(type).isEmpty()
+                : Stream.of(type.getDeclaredFields())
+                    .anyMatch(
+                        field -> field.getType().getPackageName().equals("java.util.function"));
+          } catch (NoClassDefFoundError fieldOfAnOptionalLibrary) {
+            return false;
+          }
+        }
+      };
+
   private SideWays() {}
 
   /** Whether it is declared as a stream, or as an array, a collection or a map of them. */
@@ -103,6 +128,16 @@ final class SideWays {
           }
         });
     return found;
+  }
+
+  /**
+   * Whether the stack, or a side way of it, ends in a stream that passes its bytes on by some other
+   * means. Only that stream's code knows where they go.
+   */
+  static boolean reachesCallback(List<Object> stack) {
+    List<Object> streams = new ArrayList<>(List.of(Descriptors.bottom(stack)));
+    visit(stack, (branch, stream) -> streams.add(stream));
+    return streams.stream().anyMatch(stream -> CALLS_BACK.get(stream.getClass()));
   }
 
   /** Gives each stream on the side ways once, after the first of its branch. */

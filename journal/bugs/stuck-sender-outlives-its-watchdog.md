@@ -36,3 +36,12 @@ expected failure.
 ## Why no fix is left
 Once every holder of the socket has stopped, nothing can reset it. Refusing sockets wherever `io_uring` is forbidden would close one of the two cases, and would stop all sending there for a leak that needs a
 stuck sender and a dead watchdog at once.
+
+## A limit on unsent bytes was built, and dropped
+An audit noted that containers forbid `io_uring` by default, and proposed `TCP_NOTSENT_LOWAT`. On loopback, a socket with a stalled reader took 4.1 MB without
+it, and 143 kB with a mark of 128 KiB. Sending 512 MiB took 0.16 to 0.20 s of the sender's processor without it, and 0.08 to 0.14 s with it, in three runs each on a busy machine.
+
+[The patch](../little-unsent.patch) gives each guarded socket a mark of 256 KiB wherever the kernel cannot reset it. In its test, a stalled reader's queue fell from 3.0 MB to
+under 400 kB. But with `io_uring` forbidden, `SocketQueuesIT` then hung, in a test that writes 400 kB before its peer reads. A program that works outside a container
+would so hang inside one, and a write that used to return would keep its effect open. The mark cannot close the leak either, since the kernel always takes some bytes that
+it cannot yet send. That is a stop in plain use for a smaller leak after two faults, so it was left out.

@@ -33,8 +33,8 @@ She withdrew nothing, and a whole export of the same Consents keeps her ticket t
 wrong patient, and she really consents before any whole export is loaded, her old ticket works again.
 
 ## Test
-`BusyExportsIT` is unchanged, and CI also runs eight of these seeds. All 25 that had failed now pass, and so did seeds 801 to
-1,240, which no fix had seen. `ExportProofIT` has a case for each fix but the last, and
+`BusyExportsIT` is unchanged, and CI also runs eight of these seeds. Seeds 1 to 1,240 pass, and no fix had seen those
+above 800. `ExportProofIT` has a case for each fix but the last, and
 `evenIfTheReplacementWasDeletedBeforeAnyLoadShowedIt` is the expected failure.
 
 ## Cost

@@ -185,6 +185,23 @@ class ProgramsIT {
     assertThat(String.join(" ", has)).isEqualTo(tickets);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "worker MEETING [ read lab [ ] ], serve-thread MEETING [ ], Work.begin",
+    "worker MEETING [ query lab [ ] ], serve-callable MEETING [ ], Work.begin",
+    "worker MEETING [ cached lab [ ] ], serve-supplier MEETING [ ], Work.begin",
+    "effect insurer [ ] effect partner [ insert MEETING [ ] ], '', carry("
+  })
+  void aKnownProgramIsRefusedWithItsRemedy(String program, String host, String remedy)
+      throws Exception {
+    String id = "annKnown" + runs;
+    var anns = new Program("request", Step.parse(program.replace("MEETING", id)));
+    var bobs = new Program("request", Step.parse(host.replace("MEETING", id)));
+    assertThat(play(List.of(new Case(anns, bobs))).get(0).result())
+        .startsWith("failed")
+        .contains(remedy);
+  }
+
   private static List<String> faultsOf(Run run, Map<String, Output> outputs) {
     List<String> faults = new ArrayList<>();
     Output response = Output.of(run.result());

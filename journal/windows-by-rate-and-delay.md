@@ -55,7 +55,7 @@ The present version has been run only together with the leader's new intake and 
 | 25,000 a second: complete | 2,974 / 4,058 | 197 / 369 |
 | Revokes that the client refused unsent; grants that failed | 120,469; 0 | 0; 0 |
 
-There was no election. **The aim of 800 ms was missed.** The run of 75cbe4a0 at 25,000 a second had two overloaded machines of hosts, which delayed receipts and not acceptances.
+There was no election. With further changes to the log (d97cc33f), bursts were accepted in 476 / 1,037 and complete in 731 / 1,200. **The aim of 800 ms was missed.** The run of 75cbe4a0 at 25,000 a second had two overloaded machines of hosts, which delayed receipts and not acceptances.
 
 ## What stands in the way
 Most likely the leader's processors do. These are microseconds of CPU for each revoke of a burst of 40,000, once warm. Five nodes, three hosts, the delays and the caller shared six cores, so the times in the last column only rank the ways in.

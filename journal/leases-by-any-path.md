@@ -56,6 +56,8 @@ The idle link is used only when all feeders are silent or the lease is late. Oth
 It costs each node 400 connections and 500 heartbeats a second, and as many sends at each change of leader. The log used 7.2 cores in that run and 7.4 in the one before, so that cost is within the noise. The cost to an election was not measured.
 In that run, acceptances took up to 846 ms in the pause's fifth second, against 278 before. Hosts were then opening their second links.
 
+No format changed. On one machine, with 36 hosts and six feeders paused for 5 s, no guard stopped with new agents beside 0.6.0's nodes and feeders, nor the other way round.
+
 Over 32 feeders there are no idle links but for far hosts, since five nodes could not feed 10,000 hosts at once. That is a guess: no such pause was run.
 
 ## After a cut-off

@@ -43,5 +43,5 @@ The next step is to run a standby's `TakeoverRehearsal` in every agent.
 - **My first rehearsal was an outage of its own.** It sent 1,600 revokes a second to 96 stand-ins without waiting, whenever the node's own process was quiet. Five nodes that shared five cores then all began at once, and the real log stalled.
   It now asks how busy the whole machine is, waits for each round's receipts, and has 16 stand-ins. Eighty more only shake hands.
 - **Real agents as its hosts** were not built. They need a directory, sockets and shared memory inside a log node's sandbox, and would have the node compile an agent.
-- **A lower priority for it** was not built either. Threads inherit that, and the rehearsal starts pools which the real node then shares.
+- **A lower priority for it** was not built either. Threads inherit that, and the rehearsal starts pools which the real node then shares. Its nodes' loops even get the raised priority of real ones.
 - **A rehearsal in the feeder** would need a log, or a second copy of a node's half of the link.

@@ -17,4 +17,5 @@ Hosts [take turns, and stay while the log stands still](../leases-by-any-path.md
 `RedialTest.tenThousandHostsWhoseLeasesAreAllSlowTakeTurnsAtTheLog` counts the dials.
 
 ## Cost
-Receipts rely on backups for up to 5 s longer while a node trails. A host of a large fleet whose feeders are slow gets its link to the log up to 50 ms later for each feeder.
+Receipts rely on backups for up to 5 s longer while a node trails. A host of a large fleet whose feeders are slow gets its link to the log up to 50 ms later for each feeder. Up to 32 feeders it has an idle link already.
+**Beyond that, the wait can outlast a lease** if all feeders get so slow that no lease is of use, as a reviewer pointed out. Those hosts used to knock at once. That is now part of the known issue `feeders-faults-cost-leases`.

@@ -124,7 +124,7 @@ public final class HandOff {
               if (permit instanceof OpenEffect effect) {
                 effect.markReaders(readers);
                 effect.setOwner(owner);
-                GiverLink.addGivenTo(effect);
+                link.addGivenTo(effect);
                 Fetched.doubt(effect, doubted);
               }
               try (Permit.Scope inEffect = enterOwnerIf(isFromUnit, owner)) {

@@ -28,6 +28,9 @@ public interface TaskOwner {
   /** All that the giver depends on by now. */
   List<Ticket> tickets();
 
+  /** Those of the values that other work has given the giver by now. */
+  List<Ticket> ticketsOfOthers();
+
   /** The task is about to be given a value that may hold data of these tickets. */
   void mayBeGiven(List<Ticket> tickets);
 

@@ -108,6 +108,11 @@ record Giver(
     return work.tickets();
   }
 
+  @Override
+  public List<Ticket> ticketsOfOthers() {
+    return work.holdings().allSources().stream().flatMap(each -> each.guessed().stream()).toList();
+  }
+
   /** Nothing says which of another's data is in a value, so no row may inherit from it. */
   @Override
   public void mayBeGiven(List<Ticket> tickets) {

@@ -187,6 +187,10 @@ final class Sources {
         .orElse(null);
   }
 
+  synchronized List<Ticket> guessed() {
+    return guesses.keySet().stream().flatMap(Set::stream).toList();
+  }
+
   synchronized boolean hasGuess(Predicate<Set<Ticket>> wanted) {
     return guesses.keySet().stream().anyMatch(wanted);
   }

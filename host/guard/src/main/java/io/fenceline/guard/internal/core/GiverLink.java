@@ -40,9 +40,13 @@ public final class GiverLink {
   }
 
   /** Has a task's effect need the tickets of the value that other work has given it. */
-  public static void addGivenTo(OpenEffect effect) {
-    List<Ticket> given = BORROWED.get();
-    if (given != null && !given.isEmpty()) {
+  public void addGivenTo(OpenEffect effect) {
+    // A stage's own thread knows nothing of the work that has completed its future.
+    List<Ticket> given =
+        NestedPermit.union(
+            Objects.requireNonNullElse(BORROWED.get(), List.of()),
+            owner == null ? List.of() : owner.ticketsOfOthers());
+    if (!given.isEmpty()) {
       var held = effect.heldTickets();
       effect.fetched().add(given.stream().filter(ticket -> !held.contains(ticket)).toList());
     }

@@ -41,6 +41,7 @@ final class ManualsUses {
   private boolean hasGuess;
   private boolean hasUnflushed;
   private boolean addsNothing;
+  private boolean inStream;
   private boolean mayFail;
   private boolean mayFailInStage;
 
@@ -136,7 +137,10 @@ final class ManualsUses {
     boolean inHosts = isStage && hostHas("transaction");
     boolean inCallers = SAME_THREAD.contains(step.name()) && place.inTransaction();
     var inside = new Place(isPlain, place.effect(), inHosts || inCallers);
+    boolean wasInStream = inStream;
+    inStream = step.name().equals("stream") || (inStream && SAME_THREAD.contains(step.name()));
     follow(step.body(), inside);
+    inStream = wasInStream;
     if (inHosts) {
       flush(inside);
       forgetOutputsIfFailed(before);
@@ -163,7 +167,10 @@ final class ManualsUses {
     others.remove(place.effect());
     // Inside an effect, the value of an earlier one is a guess, as is a plain task's other source.
     boolean isInDoubt =
-        inEffect && (place.isPlain() ? !others.isEmpty() : !Collections.disjoint(others, EFFECTS));
+        inEffect
+            && ((place.isPlain() || inStream)
+                ? !others.isEmpty()
+                : !Collections.disjoint(others, EFFECTS));
     boolean isKnown = !hasGuess && !isInDoubt && others.size() <= 1;
     boolean mayChange = addsNothing || !root.equals("request");
     return switch (output) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.ProgramGenerator.Case;
 import io.fenceline.spring.it.ProgramGenerator.Program;
 import io.fenceline.spring.it.Site.Patient;
@@ -200,6 +201,32 @@ class ProgramsIT {
     assertThat(play(List.of(new Case(anns, bobs))).get(0).result())
         .startsWith("failed")
         .contains(remedy);
+  }
+
+  @Test
+  void anEffectsStageOnAnotherThreadNeedsTheTicketsOfItsValue() throws Exception {
+    assertThat(
+            faultsWith(
+                "effect partner [ stage-plain annValue [ write annValue [ ] ] ]",
+                "read bob [ ] complete-value annValue [ ]"))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug(name = "stages-effect-stops-its-host", failsWith = "the host's faults")
+  void aStagesEffectInsideAnothersTransactionLeavesThatWorkItsOneSource() throws Exception {
+    assertThat(
+            faultsWith(
+                "adds-nothing - [ ] stage-handle annJoins [ effect partner [ update annJoins [ ] ] ]",
+                "transaction - [ complete-null annJoins [ ] ] read bob [ ] update bobJoined [ ]"))
+        .as("the host's faults")
+        .isEmpty();
+  }
+
+  private static List<String> faultsWith(String request, String host) throws Exception {
+    var anns = new Program("request", Step.parse(request));
+    List<Run> played = play(List.of(new Case(anns, new Program("scheduled", Step.parse(host)))));
+    return faultsOf(played.get(0), outputsOf(played));
   }
 
   private static List<String> faultsOf(Run run, Map<String, Output> outputs) {

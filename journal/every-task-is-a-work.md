@@ -55,6 +55,12 @@ The stricter rule found [two needless refusals](bugs/manuals-uses-were-refused.m
 found a refusal that is right and that the manual had not explained: a changed entity's sources are those at its flush, and so include what its transaction reads after the change.
 The manual and the rule now say so.
 
+On the code before these fixes, the 500 programs of CI show 93 faults. After them, 10,000 programs of a new seed let out 15,695 outputs, and showed four faults:
+- One was [a leak](bugs/effects-stage-misses-its-values-tickets.md), which is fixed. Only the 500 were run again after that.
+- Two were [a needless refusal](bugs/stages-effect-stops-its-host.md), which is open.
+- One was a stream's part that had read a row inside an effect, and had to state its record's tickets. The rule for plain tasks has always covered such parts, since another part may
+  have read another patient. The manual had not said so. It does now, as does the test's rule.
+
 The test still reads a file's tickets from its permit. Inside an effect, the gate needs fewer than those: it leaves out what was read before the effect, as the manual says.
 
 ## What was left

@@ -27,4 +27,7 @@ The second is the manual's own loop, which reads many rows and then writes each 
 
 ## Cost
 A loop of `guard.call` over patients needs a `Work.begin` for each. Without that, its later rows must state their tickets, and its writes need all the earlier ones.
+That breaks a correct program of 0.6.0 with no revoke at all, as a reviewer, a model, pointed out: `guard.call(ticket, permit -> notes.save(note))` is refused from the second
+patient on. It makes the same calls as the program that leaks, so no rule can pass one and stop the other. For the same reason, `WardIT`'s test that Ann's revoke stops no
+other patient's effect now fetches her text with `guard.run`.
 Each effect under Spring that returns a value has its code's package matched once.

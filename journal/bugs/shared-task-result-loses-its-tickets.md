@@ -27,6 +27,7 @@ Wrong guesses:
 ## Test
 `ProgramsIT` joins six ways to offer a future with nine ways to take it. `WardIT.aKeptFutureEndsWithTheRowThatItHolds` has a handler that returns the future,
 and `butNotWithItsFirstReaderOrWhatThatReadsAfterwards` has the table of rates. No test has a `ForkJoinPool`'s future.
+The tester's script reads on a plain executor, which is [now refused](worker-reads-for-its-starter.md). With Spring's executor in its place, it showed the leak before the fix and holds after it.
 
 ## Cost
 Each `get` and `join` in the JVM, and each stage that is added, uses a thread-local stack and a weak map. That was not timed by itself.

@@ -40,3 +40,5 @@ alone, and no longer do. The Spring starter and the Keycloak provider were left 
 | The kit or the agent under Spring Boot 3's BOM | Netty is pinned to 4.1 | As before |
 
 The list of references missed the native libraries, which only a run showed: after the classes were mended, it was empty and the kit still got no lease. No test has Azure's SDK, which the build does not otherwise need.
+
+Spring Boot 3's BOM is still open, and no fix was built. A consumer's BOM overrides whatever our POMs name, so only shading is left.

@@ -18,7 +18,7 @@ Spring's scheduler takes such a copy when the task is scheduled, and a run on a 
 The same rule for every plain task would have been simpler, but a stage after `allOf` is given what its giver's other tasks have read since the hand-off.
 
 ## Test
-`WardIT.aWorkersJobDoesNotDependOnWhatItsStarterReadsLater` and `aRecurringTasksJobHasOnlyWhatWasReadBeforeItWasScheduled`.
+`WardIT.aWorkersJobDoesNotDependOnWhatItsStarterReadsLater` and `aRecurringTasksJobHasOnlyWhatWasReadBeforeItWasScheduled`. The tester's script holds.
 
 ## Cost
 Each such part copies its starter's sources, and each plain task walks its short stack once. That was not timed.

@@ -5,8 +5,6 @@ import static io.fenceline.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.LeaseTerms;
-import io.fenceline.protocol.Framing;
-import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,12 +13,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * What slow hosts and stalled feeders cost a storm's receipts. Three sites are 25, 45 and 70 ms
- * apart. The leader is in the first, and the last has one node.
+ * What slow hosts and busy feeders cost a storm's receipts. Three sites are 25, 45 and 70 ms apart.
+ * The leader is in the first, and the last has one node.
  */
 class GatheringTest {
   private static final int[][] ROUND_TRIPS_MILLIS = {{0, 25, 70}, {25, 0, 45}, {70, 45, 0}};
@@ -33,7 +29,6 @@ class GatheringTest {
   private int patients;
   private int wholeReports;
   private int moves;
-  private int detours;
 
   @BeforeEach
   void settle() {
@@ -82,44 +77,11 @@ class GatheringTest {
     assertThat(moves).isZero();
   }
 
-  /** Some of the last site's hosts have only their backups, which are fed from the first site. */
-  @ParameterizedTest
-  @CsvSource({"0, 100", "1, 100", "2, 165"})
-  void receiptsDoNotWaitForAFeederThatStalls(int site, long limitMillis) {
-    for (int i = site; i < world.feeders.size(); i += ROUND_TRIPS_MILLIS.length) {
-      Program feeder = world.feeders.get(i).run().program();
-      time.after((1 + i / 3) * 600L * MILLIS, () -> feeder.pause(250 * MILLIS));
-    }
-
-    assertThat(storm(3).getLast()).isLessThan(limitMillis);
-    assertThat(moves).isZero();
-  }
-
-  @Test
-  void aNodeDoesNotBlameItsFeedersForItsOwnPause() {
-    world.onSent =
-        (_, message) ->
-            detours += message.getChildren().getAnsweringCount() == 0 && hasFeed(message) ? 1 : 0;
-    for (int i = 1; i <= 5; i++) {
-      time.after(i * 307L * MILLIS, () -> world.node("n3").run().program.pause(100 * MILLIS));
-    }
-
-    storm(2);
-
-    assertThat(detours).isZero();
-  }
-
   @Test
   void aHealthyFleetIsFedOnOnePath() {
     storm(2);
 
     assertThat(wholeReports).isZero();
-  }
-
-  private static boolean hasFeed(ToAgent toFeeder) {
-    return toFeeder.getChildren().getFramesList().stream()
-        .flatMap(frame -> Framing.unframe(frame.toByteArray(), ToAgent.parser()).stream())
-        .anyMatch(ToAgent::hasFeed);
   }
 
   private static AtomicInteger countFeeds(Host host) {

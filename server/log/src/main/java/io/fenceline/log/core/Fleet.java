@@ -110,10 +110,7 @@ final class Fleet {
   void received(String node, PeerMessage message) {
     fromAgents(node, message);
     if (message.getLateTablesCount() > 0 && ledger.founded()) {
-      agents.backUp(message.getLateTablesList(), false, clock.bootNanos());
-    }
-    if (message.getStalledTablesCount() > 0 && ledger.founded()) {
-      agents.backUp(message.getStalledTablesList(), true, clock.bootNanos());
+      agents.backUp(message.getLateTablesList(), clock.bootNanos());
     }
     if (message.getListsWantedCount() > 0) {
       forwarder.sendLists(message.getListsWantedList()::contains);
@@ -194,7 +191,6 @@ final class Fleet {
     if (ledger.founded()) {
       agents.feeds().step(nowNanos);
       callOnBackups(agents.feeds().lookForOverdue(nowNanos), nowNanos);
-      bypassStalledFeeders(nowNanos);
       agents.flush();
     }
     long answeredThrough = agents.feeds().answeredThrough();
@@ -222,14 +218,6 @@ final class Fleet {
     agents.flush();
   }
 
-  private void bypassStalledFeeders(long nowNanos) {
-    List<Integer> tables = agents.bypassStalledFeeders(nowNanos);
-    if (!tables.isEmpty()) {
-      toPeers(PeerMessage.newBuilder().addAllStalledTables(tables));
-      agents.backUp(tables, true, nowNanos);
-    }
-  }
-
   /** Only a leader knows which hosts are late. While there is none, any may be. */
   private void callOnBackups(long overdue, long nowNanos) {
     if (overdue == 0) {
@@ -239,7 +227,7 @@ final class Fleet {
       Set<Integer> late = hosts.lacking(overdue, nowNanos);
       if (!late.isEmpty()) {
         toPeers(PeerMessage.newBuilder().addAllLateTables(late));
-        agents.backUp(late, false, nowNanos);
+        agents.backUp(late, nowNanos);
       }
     } else if (!hasLeaderOfThisRelease()) {
       agents.backUpAll(nowNanos);

@@ -41,7 +41,6 @@ public final class AgentSessions {
   private final Forwarder forwarder;
   private final HostClockPoller clocks;
   private final Feeds feeds;
-  private final Detours detours;
 
   /** Every session but those that are handed over. */
   private final HeartbeatWheel heartbeats;
@@ -67,7 +66,6 @@ public final class AgentSessions {
     this.forwarder = forwarder;
     this.heartbeats = new HeartbeatWheel(nowNanos);
     this.feeds = new Feeds(ledger, (link, reason) -> refuse(link, reason, true), nowNanos);
-    this.detours = new Detours(ledger, feeds);
   }
 
   public Feeds feeds() {
@@ -87,7 +85,6 @@ public final class AgentSessions {
     } else if (feeder == null) {
       fromHost(session, message, nowNanos);
     } else if (message.hasChildren()) {
-      detours.heard(feeder);
       feeder.received(message.getChildren(), nowNanos);
     } else {
       refuse(link, "a feeder speaks only for its agents", false);
@@ -119,7 +116,6 @@ public final class AgentSessions {
       unsubscribe(session);
     }
     if (session != null) {
-      detours.closed(session, feeder);
       heartbeats.remove(session);
     }
   }
@@ -149,17 +145,8 @@ public final class AgentSessions {
     feeders.values().forEach(FeederLink::flush);
   }
 
-  /** Feeds the hosts of stalled feeders, and returns the tables that it has no spare link to. */
-  public List<Integer> bypassStalledFeeders(long nowNanos) {
-    return detours.step(nowNanos);
-  }
-
-  /**
-   * Feeds those of the late tables whose backup this node is, and any that it cannot place yet.
-   *
-   * @param again whether to feed those too that it has just fed
-   */
-  public void backUp(Collection<Integer> lateTables, boolean again, long nowNanos) {
+  /** Feeds those of the late tables whose backup this node is, and any that it cannot place yet. */
+  public void backUp(Collection<Integer> lateTables, long nowNanos) {
     unplaced.keySet().removeIf(session -> session.tableNumber(ledger) != 0);
     List<Subscriber> late = new ArrayList<>(unplaced.values());
     for (int table : lateTables) {
@@ -168,11 +155,11 @@ public final class AgentSessions {
         late.addAll(backups.get(TableKey.of(row)));
       }
     }
-    feeds.backUp(late, again, nowNanos);
+    feeds.backUp(late, nowNanos);
   }
 
   public void backUpAll(long nowNanos) {
-    feeds.backUp(List.copyOf(backups.values()), false, nowNanos);
+    feeds.backUp(List.copyOf(backups.values()), nowNanos);
   }
 
   public void sendRoster(TableKey table) {
@@ -295,7 +282,6 @@ public final class AgentSessions {
         feeders.put(link, feeder);
       } else {
         hosts.add(link);
-        detours.opened(session);
       }
     }
   }

@@ -114,21 +114,6 @@ final class FeederLink {
     return child == null ? null : child.session;
   }
 
-  /** The one subscriber that stands for the hosts that are handed over, if any are. */
-  @Nullable Subscriber handedHosts() {
-    return handover == null ? null : handover.all();
-  }
-
-  List<Session> handedSessions() {
-    List<Session> handed = new ArrayList<>();
-    for (ChildLink child : children.values()) {
-      if (child.session != null && child.session.handedTo != null) {
-        handed.add(child.session);
-      }
-    }
-    return handed;
-  }
-
   private void open(int number, HostTerms terms) {
     ChildLink child;
     try {

@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
  * has two parents, on different paths. The primary begins a round when the ledger has changed and
  * its {@link Pace} allows. The backup feeds only a host that the leader names for lacking an {@link
  * Overdue} revoke, and sends all later ones too. Its feeds to one host are further apart than a
- * receipt usually takes, so lateness cannot feed on itself. Only {@link Detours} ask for more.
+ * receipt usually takes, so lateness cannot feed on itself.
  *
  * <p>Nothing is queued for a slow subscriber: it keeps a cursor. Invariant: a subscriber is in at
  * most one of {@link #unchecked}, {@link #transfers} and a {@link FeedGroup}, and is sent nothing
@@ -177,26 +177,12 @@ public final class Feeds {
     return overdue.look(nowNanos);
   }
 
-  /** How far apart the rounds are while their answers are slow. */
-  long intervalNanos() {
-    return primaries.intervalNanos();
-  }
-
-  /** The feed from a position that needs no {@link Transfer}. */
-  byte[] frameAfter(long position) {
-    return primaries.frameAfter(position);
-  }
-
-  /**
-   * Feeds the hosts that have this node as their backup.
-   *
-   * @param again whether to feed those too that it has just fed
-   */
-  void backUp(List<Subscriber> late, boolean again, long nowNanos) {
+  /** Feeds the hosts that have this node as their backup, but for those that it has just fed. */
+  void backUp(List<Subscriber> late, long nowNanos) {
     for (Subscriber host : late) {
       if (!host.wanted
           && host.backedUpNanos.stream()
-              .allMatch(last -> again || nowNanos - last >= overdue.patienceNanos())) {
+              .allMatch(last -> nowNanos - last >= overdue.patienceNanos())) {
         host.wanted = true;
         host.backedUpNanos = OptionalLong.of(nowNanos);
       }

@@ -70,10 +70,6 @@ final class Handover {
     }
   }
 
-  @Nullable Subscriber all() {
-    return all;
-  }
-
   /** The position that they have been sent. */
   long position() {
     return all == null ? 0 : all.position();

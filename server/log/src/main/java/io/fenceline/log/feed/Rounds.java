@@ -143,10 +143,6 @@ final class Rounds {
     served.clear();
   }
 
-  long intervalNanos() {
-    return pace.intervalNanos();
-  }
-
   private void queue(FeedGroup group, long dueNanos) {
     group.dueNanos = dueNanos;
     group.turn = ++turns;
@@ -249,10 +245,6 @@ final class Rounds {
     subscriber.link().expectAnswer();
     subscriber.hold(batch.frame, batch.end);
     subscriber.flush();
-  }
-
-  byte[] frameAfter(long position) {
-    return encode(position, Extent.of(ledger)).frame;
   }
 
   /** The revokes after a position, or as many of them as suit one message. */

@@ -7,7 +7,8 @@ A model that compared the promises with those of the last release. The bug had b
 ## How it showed
 
 In a unit test, a grant whose end came before `recover apply` stayed held, and was revoked only after that command.
-No work runs under it meanwhile. Its receipt and its purge are late.
+No work runs under it meanwhile. Its receipt and its purge are late. Since a recovery began to leave the time in doubt,
+the revoke waits for `time confirm` as well.
 
 ## Cause
 

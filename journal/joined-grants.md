@@ -18,7 +18,8 @@ A group of revokes has a key for each. A request to grant has one, so a group of
 - Only grants that were never sent are joined, and a group moves whole. A node of 0.6.0 gets it as a batch under the same key, which the log hashes alike. A grant that such a batch refuses asks again alone, to learn why.
 - The log refuses a batch whole for one bad item, so its members then go alone. If an earlier try may still arrive, a member with an end cannot: that try could later shorten an end that has been extended since.
   It fails as `unavailable`. The same holds if one of the callers cancels, since a cancelled grant is not sent again. Both need a failover as well.
-- A 429 may concern one member, so it halves the group.
+- A 429 may concern one member, so it halves the group. That is safe only because [a 429 has changed nothing](bugs/applied-grants-were-called-refused.md). In a long overload it also makes groups small, though the pause keeps them few.
+- A member whose passed end ends a live grant holds up the group's answer until that revoke is made.
 - A grant that closes a hold goes alone.
 
 ## When to wait for company

@@ -506,12 +506,12 @@ final class Lane {
       if (failure == null) {
         backOff(entry, 0);
       } else {
-        refused(entry, failure);
+        refused(entry, link, failure);
       }
     }
   }
 
-  private void refused(Open entry, Throwable cause) {
+  private void refused(Open entry, NodeLink link, Throwable cause) {
     entry.lastRefusal = "last: " + cause.getMessage() + "; ";
     if (!(cause instanceof FencelineException refusal)) {
       backOff(entry, ClientTimings.SEARCH_PROBE);
@@ -528,7 +528,10 @@ final class Lane {
         // The refusal may be its own, so it must not keep pausing the calls behind it.
         entry.turnNanos = loop.nanoTime() + MILLISECONDS.toNanos(millis) + patience.toNanos();
       }
-      entry.call.turnedAway();
+      // An older node may say this of a batch of grants that it has applied.
+      if (link.takesGrantGroups()) {
+        entry.call.turnedAway();
+      }
       backOff(entry, millis);
     } else if (refusal.problem().is(UNAVAILABLE)) {
       awaitingLeader.add(entry);

@@ -151,7 +151,11 @@ final class NodeLink implements NodeConnection.Listener {
 
   /** Whether the node takes the call together with others. */
   boolean takesJoined(Call call) {
-    return !call.gathers() || requireNonNull(connection).takesGrantGroups();
+    return !call.gathers() || takesGrantGroups();
+  }
+
+  boolean takesGrantGroups() {
+    return connection != null && connection.takesGrantGroups();
   }
 
   /** Zero if a call for which it has room leaves now, and otherwise its wait for company. */

@@ -113,7 +113,16 @@ class GrantGroupCallTest {
   }
 
   @Test
-  void thatKeepsItWholeAfterAFailover() {
+  void anOlderNodeMayHaveAppliedWhatItRefusesAndSoGetsTheSameKeyAgain() {
+    n1.takesGrantGroups = false;
+    n1.last().refuse(OVERLOADED.retryAfter(50, "the log is at its capacity"));
+    time.pass(200);
+
+    assertThat(laterAt(n1)).containsExactly(n1.requests.get(0).exchange);
+  }
+
+  @Test
+  void aRefusalForNowKeepsItWholeAfterAFailover() {
     failOver();
     n2.last().refuse(OVERLOADED.retryAfter(50, "a grant has ended"));
     time.pass(200);

@@ -18,6 +18,7 @@ import io.fenceline.client.Problem;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.Rejection;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Instant;
@@ -179,6 +180,25 @@ class RefusalTest extends OnHeldNode {
     await().until(() -> reply.isDone() || !node.service().held.isEmpty());
     assertThat(node.service().held).isEmpty();
     assertThat(reply.get().status()).isEqualTo(400);
+  }
+
+  @Test
+  void aGrantThatHasTakenEffectIsNotCalledRefusedWhenItsLookupIs() throws Exception {
+    for (Rejection.Kind kind :
+        List.of(Rejection.Kind.KIND_OVERLOADED, Rejection.Kind.KIND_TOO_LARGE)) {
+      var reply = http.sendAsync("POST", "/v1/grants", GRANT);
+      Answer.Builder ending = Answer.newBuilder();
+      ending.addGrantsBuilder().setRefusal(GrantState.Refusal.REFUSAL_END_PASSED);
+      node.service().held.take().answer().complete(ending.build());
+
+      HeldService.Held lookup = node.service().held.take();
+      assertThat(lookup.request().hasLookup()).isTrue();
+      lookup
+          .answer()
+          .complete(Answer.newBuilder().setRejection(Rejection.newBuilder().setKind(kind)).build());
+
+      assertThat(reply.get().status()).isEqualTo(503);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
 import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
 import static io.fenceline.client.Problem.Kind.HELD;
 import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -53,6 +54,8 @@ import org.jspecify.annotations.Nullable;
 public record GrantEndpoints(LogClient log, Executor workers) {
   private static final int END_PAUSE_MILLIS = 10;
   private static final int END_TRIES = 200;
+  private static final String STILL_ENDING =
+      "a grant's end has passed, and its revoke is still being made";
 
   public List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.GRANT);
@@ -145,12 +148,13 @@ public record GrantEndpoints(LogClient log, Executor workers) {
       return Future.succeededFuture(answer);
     }
     if (tries == 0) {
-      throw Problems.unavailable("a grant's end has passed, and its revoke is still being made");
+      throw Problems.unavailable(STILL_ENDING);
     }
     return call.await(
             CompletableFuture.runAsync(
                 () -> {}, CompletableFuture.delayedExecutor(END_PAUSE_MILLIS, MILLISECONDS)))
         .compose(_ -> log.submit(call, workers, () -> lookups(over)))
+        .recover(GrantEndpoints::afterGranting)
         .compose(now -> {
           List<GrantItem> live =
               IntStream.range(0, over.size())
@@ -162,6 +166,16 @@ public record GrantEndpoints(LogClient log, Executor workers) {
                   .toList();
           return awaitEnded(call, live, answer, tries - 1);
         });
+  }
+
+  /**
+   * The request has taken effect, and a refusal would say that it had not. Its caller might then
+   * send a part of it again under another key, and undo a later call.
+   */
+  private static Future<Answer> afterGranting(Throwable failure) {
+    boolean refused =
+        failure instanceof FencelineException refusal && !refusal.problem().is(UNAUTHENTICATED);
+    return Future.failedFuture(refused ? Problems.unavailable(STILL_ENDING) : failure);
   }
 
   /** Null if it was granted. A leader or a key from before release 0.5.1 states no reason. */

@@ -86,6 +86,26 @@ class HandoverTest extends OnOneNode {
     assertThat(children).allMatch(child -> through(child) == next);
   }
 
+  /** The interval is 20 ms or 0.25 ms for each host, and the wait for a commit adds 15 ms. */
+  @ParameterizedTest
+  @CsvSource({"30, 35", "200, 65"})
+  void withoutAnAnswerTheRoundsAreFurtherApartForAWiderFeeder(int hosts, int apartMillis) {
+    for (int child = FIRST + HOSTS; child < FIRST + hosts; child++) {
+      feeder.open(child);
+      feeder.say(child, FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    }
+    node.pass(100);
+    assertThat(feeder.handed).hasSize(hosts);
+    hear(summary(node.revoke(LABS)));
+    long position = node.revoke(LABS);
+
+    var _ = node.offer(OneNode.revoking("", LABS));
+    node.pass(apartMillis - 3);
+    assertThat(through(children.getFirst())).isEqualTo(position);
+    node.pass(4);
+    assertThat(through(children.getFirst())).isGreaterThan(position);
+  }
+
   @Test
   void aPlaceThatIsExceptedOrNamesNoChildSpeaksForNobody() {
     long position = node.revoke(LABS);

@@ -36,7 +36,7 @@ final class Pace {
 
   private static final int INTERVALS_OF_PATIENCE = 4;
 
-  /** The node pays for each link's packet itself, so many links keep its rounds apart. */
+  /** A parent pays for each link's packet and answer, so many links keep the rounds apart. */
   private static final long PER_LINK_NANOS = 250_000;
 
   /** So many rounds can still be timed. That is over two seconds of a storm. */
@@ -57,6 +57,7 @@ final class Pace {
   /**
    * Notes a round. One of new grants alone moves no position, and so is never answered.
    *
+   * @param links the most that this node or one of its feeders has to feed
    * @param distanceNanos the least time that an answer takes, apart from any queue
    */
   void begun(long through, int links, long distanceNanos, long nowNanos) {

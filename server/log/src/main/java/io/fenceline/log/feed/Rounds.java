@@ -65,6 +65,10 @@ final class Rounds {
   private long farthestNanos;
 
   private long lastFarthestNanos;
+
+  /** The most hosts that one subscriber has stood for, in this round so far. */
+  private int widestFeeder;
+
   private int subscribers;
   private long turns;
   private long readyNanos;
@@ -134,10 +138,11 @@ final class Rounds {
   /** Begins a round, for the ledger as it will be when each connection's turn comes. */
   void begin(long nowNanos) {
     if (subscribers > FeedWindow.FEW_HOSTS) {
-      pace.begun(ledger.position(), groups.size(), farthestNanos, nowNanos);
+      pace.begun(ledger.position(), Math.max(groups.size(), widestFeeder), farthestNanos, nowNanos);
     }
     lastFarthestNanos = farthestNanos;
     farthestNanos = 0;
+    widestFeeder = 0;
     answers.begin(ledger.position(), nowNanos);
     served.forEach(group -> queue(group, nowNanos));
     served.clear();
@@ -226,6 +231,7 @@ final class Rounds {
         hasAll &= batch.end.equals(whole);
         through = Math.min(through, batch.end.position());
         feeds++;
+        widestFeeder = Math.max(widestFeeder, subscriber.hosts);
         bytes = Math.max(bytes, batch.frame.length);
       }
     }

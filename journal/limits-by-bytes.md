@@ -35,3 +35,23 @@ This is what I read, and not the whole list. The queues of feeders and agents ar
 | The hold requests that a recovery owes | **Read all at once** |
 
 The test's table lacks the four kinds that exist only after a recovery. It has one node, so it does not load the links between nodes.
+
+## A feeder
+Its heap is 512 MiB, and as much again may be direct buffers. Four of its limits were for one connection, of which it takes 2,048, or for one node. Those in bold are new. They came from reading, and no feeder was seen to run out of memory.
+
+| What | Bound | Past it |
+| --- | --- | --- |
+| Frames that wait for agents | **128 MiB for all,** in which a shared frame counts once. It was that for each | The longest queue's connection is dropped, as is any that takes nothing for 3 s |
+| What TLS has copied for an agent | **96 KiB each,** or 192 MiB of direct buffers. It was 64 KiB and a whole frame | The rest waits above |
+| Agents' unfinished messages, and the last `Hello`, `AvoidNode` and report of each | **32 MiB for all,** at their size on the wire. Each could be 1 MiB | The connection that holds most is dropped |
+| Connections, with those in a handshake | **4,096,** by count | The newest is dropped |
+| Long frames kept for a node to name | **64 MiB for each of two nodes, and 4 MiB for each other.** It was 64 MiB for every node that it had used | It hangs up on a node that it does not use |
+| Feeds, leases and heartbeats held for a host's window | 100 ms of them, by time. The feeds are shared, and a node sends 500 MB a second at most | They are sent |
+| What is gathered for a node | 256 KiB and one message. Requests for leases go by time, within 10 ms | It is sent |
+| What a node has not taken | 4 MiB for each node | It hangs up |
+| A node's unfinished message | 16 MiB for each node | It hangs up |
+| What nodes say before the second has spoken | 500 ms of heartbeats, by time | It is read |
+| A tally's seats and positions | One seat for each host, those that left in the last 500 ms, and one position for each round of the last 2 s or so | |
+
+Two gaps remain. A parsed report can take many times its size on the wire, so hosts that fill their 32 MiB with tiny entries could still fill the heap. And 4,096 idle connections keep new ones out for the 10 s of a handshake,
+where dropping the oldest handshake would not. `FeederMemoryTest` fills a real feeder with messages, and checks the queues' limit without sockets.

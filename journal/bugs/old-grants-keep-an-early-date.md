@@ -1,4 +1,4 @@
-# A grant that an earlier release dated early could be revoked by an older denial
+# Narrowed: a grant that an earlier release dated early could be revoked by an older denial
 
 ## Who found it
 
@@ -29,3 +29,16 @@ grant, and one from after it revoked its own.
 
 A denial that is dated before the upgrade, and is first loaded after it, only holds a grant that was made by other means.
 `--overrule` revokes it. Load what is pending before you upgrade. A connector of 0.6.0 does not read the bound.
+
+## What a review found
+
+A reviewer, a model, found two faults in that fix by reading, and a third came up beside them.
+
+- If the first request was dated far ahead in a doubt, so was the bound, and every new grant until then was in doubt too.
+  The bound is now the lowest date of any request since the upgrade.
+- A log that takes no holds would have left such a grant live, where 0.6.0 revoked it. It now lists no bound.
+- A HAPI server refuses a new Consent that it cannot order, so the denial would not have been stored. It goes by the
+  grant's own date, as does an opt-out's exception.
+
+The last two keep the old loss in those cases, which is better than a leak, so the bug stays listed for them.
+`EndingsTest` has the first two, and the third has no test.

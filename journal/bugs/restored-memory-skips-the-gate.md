@@ -90,3 +90,12 @@ rules, since it has no start gate.
 
 It costs those 2 s, and a restart of any node whose virtual machine hides a pause of over 5 s. The expected failure
 stays: an image that is young or whose clock is moved on, and that either holds the running process or meets no host.
+
+### One clock could still stop two sound nodes
+
+A reviewer, a model, saw that the check of rates is of the last sighting. A clock that turns fast during a split would
+still have stopped both other nodes on its return. One peer's word now only makes a node refuse that peer. Any other peer
+that goes on answering clears it, and the mark goes only if none has within 5 s. That answer must come half a second after
+the charge, since an image can hold one that was on its way. Safety is as in the model, since the node takes no part with
+its accuser meanwhile. `RestartMarkTest.onePeersClockStopsNoNodeThatAnotherPeerHasSeenRunning` shows it. A node that is
+alone with its accuser cannot tell whose clock is wrong, and still stops.

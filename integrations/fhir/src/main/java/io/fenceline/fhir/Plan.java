@@ -364,7 +364,7 @@ final class Plan {
    */
   boolean exceptionPrevails(Wanted exception, Target live, boolean limitedBefore) {
     Consent optOut = exception.consent;
-    if (limitedBefore || held.isOlderThan(live, denialTime(optOut))) {
+    if (limitedBefore || held.isDatedBefore(live, denialTime(optOut))) {
       return true;
     }
     boolean anew =
@@ -615,7 +615,7 @@ final class Plan {
             && isNew
             && (overrules(consent)
                 || (by.dated().first().isAfter(by.written())
-                    && held.isOlderThan(live, by.dated().first())));
+                    && held.isDatedBefore(live, by.dated().first())));
     if (isOfNow) {
       held.hold(live, Hold.OWN);
       return;
@@ -633,7 +633,9 @@ final class Plan {
   }
 
   private boolean prevails(Consent consent, Instant decided, Target live) {
-    return overrules(consent) || held.isOlderThan(live, decided);
+    // A server would refuse the Consent of a dispute, where a load holds the grant.
+    return overrules(consent)
+        || (isOfFiles() ? held.isOlderThan(live, decided) : held.isDatedBefore(live, decided));
   }
 
   private void dispute(Consent consent, Target live) {

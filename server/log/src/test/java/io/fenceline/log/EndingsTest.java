@@ -243,17 +243,42 @@ class EndingsTest extends OnOneNode {
   /** A slow host may have made the date of such a grant early by any amount. */
   @Test
   void aGrantThatTheLastReleaseDatedGetsTheUpgradeForABound() throws IOException {
-    act(new Random(9), 200);
-    state.close();
-    state = open(directory.resolve("upgraded"));
-    state.load(unzip("/snapshot-of-0.2.0.zip"));
-    askAt(1_000, granting(target("old", "new", "labs"), 0), 8);
+    grantBeforeTheUpgrade(true);
     askAt(5_000, granting(target("new", "new", "labs"), 0));
     askAt(6_000, granting(target("old", "new", "labs"), 0));
 
     assertThat(list("old").getListed(0).getGrantedMillis()).isEqualTo(1_000);
     assertThat(list("old").getListed(0).getGrantedBeforeMillis()).isEqualTo(5_000);
     assertThat(list("new").getListed(0).getGrantedBeforeMillis()).isZero();
+  }
+
+  @Test
+  void aFirstRequestThatIsDatedAheadPutsNoLaterGrantInDoubt() throws IOException {
+    grantBeforeTheUpgrade(true);
+    askAt(9_000_000, granting(target("first", "new", "labs"), 0));
+    askAt(5_000, granting(target("new", "new", "labs"), 0));
+
+    assertThat(list("old").getListed(0).getGrantedBeforeMillis()).isEqualTo(5_000);
+    assertThat(list("new").getListed(0).getGrantedBeforeMillis()).isZero();
+  }
+
+  @Test
+  void aLogThatTakesNoHoldsLeavesSuchAGrantToBeRevokedByItsDate() throws IOException {
+    grantBeforeTheUpgrade(false);
+    askAt(5_000, granting(target("new", "new", "labs"), 0));
+
+    assertThat(list("old").getListed(0).getGrantedBeforeMillis()).isZero();
+  }
+
+  private void grantBeforeTheUpgrade(boolean takesHolds) throws IOException {
+    act(new Random(9), 200);
+    state.close();
+    state = open(directory.resolve("upgraded"));
+    state.load(unzip("/snapshot-of-0.2.0.zip"));
+    askAt(1_000, granting(target("old", "new", "labs"), 0), 8);
+    if (takesHolds) {
+      apply(LogEntry.newBuilder().setVersion(8).setBeginHolds(true).build());
+    }
   }
 
   private void askAt(long millis, Request request) {

@@ -17,6 +17,7 @@ import io.fenceline.raft.startup.TrustRequest;
 import io.fenceline.raft.storage.MarkFiles;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.pb.Mark;
+import io.fenceline.raft.transport.PeerTimings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -517,6 +518,35 @@ class RestartMarkTest {
       resumed.start();
       await().until(() -> resumed.trouble().contains("nothing shows that its disk"));
       cluster.nodes.get(2).start();
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  @Test
+  void onePeersClockStopsNoNodeThatAnotherPeerHasSeenRunning() throws Exception {
+    AtomicLong aheadNanos = new AtomicLong();
+    TestCluster timed = new TestCluster(root, 3, 0);
+    Node fast = timed.nodes.getLast();
+    fast.settings = options -> options.runningNanos(() -> System.nanoTime() + aheadNanos.get());
+    try (TestCluster cluster = settled(timed)) {
+      List<Node> sound = cluster.others(fast);
+      cluster.isolate(fast);
+      await()
+          .until(() ->
+              sound.stream()
+                  .noneMatch(
+                      node -> node.viewOf(fast).reachable() || fast.viewOf(node).reachable()));
+      List<String> accepted = new ArrayList<>(cluster.commitAmong(sound, 1));
+      Thread.sleep(2 * PeerTimings.CONNECTION_SILENCE);
+      aheadNanos.set(SECONDS.toNanos(3_600));
+      cluster.heal();
+
+      await()
+          .until(() ->
+              sound.stream().anyMatch(node -> node.fatal.isDone())
+                  || sound.stream().allMatch(node -> fast.viewOf(node).reachable()));
+      assertThat(cluster.nodes).noneMatch(node -> node.fatal.isDone());
+      accepted.addAll(cluster.commit(1));
       cluster.assertAgree(cluster.nodes, accepted);
     }
   }

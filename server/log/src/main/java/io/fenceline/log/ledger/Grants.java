@@ -13,6 +13,7 @@ import io.fenceline.protocol.pb.GrantState.Refusal;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.HeldItems;
 import io.fenceline.protocol.pb.HoldStub;
+import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
@@ -83,10 +84,11 @@ final class Grants {
     if (head.getUndatedBeforeMillis() == 0 && isRecording()) {
       head.setUndatedBeforeMillis(Math.ceilDiv(ordered.getLatestMicros(), 1_000));
     }
-    if (head.getLooselyDatedBeforeMillis() == 0
-        && RowsVersion.entries(head) >= FIRST_VERSION_OF_SURE_DATES) {
-      head.setLooselyDatedBeforeMillis(
-          head.getGrantCount() == 0 ? 1 : RequestTime.stampMicros(ordered) / 1_000);
+    if (RowsVersion.entries(head) >= FIRST_VERSION_OF_SURE_DATES) {
+      // Every request's stamp is a bound, and the first may have been far ahead in a doubt.
+      long bound = head.getLooselyDatedBeforeMillis();
+      long millis = head.getGrantCount() == 0 ? 1 : RequestTime.stampMicros(ordered) / 1_000;
+      head.setLooselyDatedBeforeMillis(Math.max(1, bound == 0 ? millis : Math.min(bound, millis)));
     }
   }
 
@@ -98,7 +100,9 @@ final class Grants {
     } else if (grant.getGrantedInDoubt()) {
       return millis;
     }
-    return millis < head.getLooselyDatedBeforeMillis() ? head.getLooselyDatedBeforeMillis() : 0;
+    // A connector holds a grant that it cannot order, and without holds would leave it live.
+    long bound = head.getLooselyDatedBeforeMillis();
+    return millis < bound && holds.stage() == HoldsStage.HOLDS_STAGE_ON ? bound : 0;
   }
 
   List<GrantState> lookup(List<Target> targets, ReadAhead ahead) {

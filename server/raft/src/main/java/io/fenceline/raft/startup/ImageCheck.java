@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a node whose machine was resumed from an old image. Its disk and its {@link RestartMark}
@@ -26,6 +27,15 @@ public final class ImageCheck implements Sightings {
 
   private record Seen(Sighting sighting, long nanos, boolean isTimed) {}
 
+  /** An answer that was on its way when an image was taken has been read by then. */
+  private static final long IN_FLIGHT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * A peer has said since then that this machine missed time after the sighting with this reading.
+   */
+  private record Charge(long runningNanos, long sinceNanos) {}
+
+  private final Map<String, Charge> charges = new ConcurrentHashMap<>();
   private final Map<String, Seen> latest = new ConcurrentHashMap<>();
   private final RestartMark mark;
   private final VmGeneration generation;
@@ -77,17 +87,41 @@ public final class ImageCheck implements Sightings {
     if (isTimed && seen.getRunningNanos() < startedNanos && seen.getAgeNanos() < SLACK_NANOS) {
       seenLately = true;
     }
+    Charge charge = isTimed ? unansweredCharge(by, seen) : null;
+    boolean lacksTime =
+        charge != null && runningNanos.getAsLong() - charge.sinceNanos > SLACK_NANOS;
     try {
       generation.requireUnchanged();
       checkState(
-          !mark.voidIfBehind(seen, isTimed && missedNanos(seen) > SLACK_NANOS),
+          !mark.voidIfBehind(seen, lacksTime),
           "%s has seen this node at a later point, or has counted time that this machine has not, so it may have been resumed from an old image. Start it again, and it catches up before it votes",
           by);
-      return true;
+      return charge == null;
     } catch (IllegalStateException | UncheckedIOException e) {
       fatal.accept(e);
       return false;
     }
+  }
+
+  /**
+   * It may be that peer's clock which is wrong. So the node only keeps away from it at first, and
+   * is cleared by any other peer that goes on answering, since that one has found nothing missing.
+   */
+  private @Nullable Charge unansweredCharge(String by, Sighting seen) {
+    if (seen.getLineage() != mark.lineage() || missedNanos(seen) <= SLACK_NANOS) {
+      return null;
+    }
+    Charge charge =
+        charges.merge(
+            by,
+            new Charge(seen.getRunningNanos(), runningNanos.getAsLong()),
+            (first, next) -> first.runningNanos == next.runningNanos ? first : next);
+    boolean cleared =
+        latest.entrySet().stream()
+            .anyMatch(other ->
+                !other.getKey().equals(by)
+                    && other.getValue().nanos - charge.sinceNanos > IN_FLIGHT_NANOS);
+    return cleared ? null : charge;
   }
 
   /** For at least this long since the sighting, this machine has not run. */

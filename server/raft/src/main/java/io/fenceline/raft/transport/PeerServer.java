@@ -161,7 +161,7 @@ public final class PeerServer implements AutoCloseable {
             "this is %s, not %s: a member keeps the address that it joined with"
                 .formatted(self, hello.getTo()));
       } else if (!sightings.admits(call.from(), hello.getSeen())) {
-        call.refuse(self.name() + " was resumed from an old image, and is stopping");
+        call.refuse(self.name() + " may have been resumed from an old image");
       } else {
         name = new ConnectionName(call.from(), hello.getConnection());
         greeted.put(name, this);

@@ -56,6 +56,7 @@ The present version has been run only together with the leader's new intake and 
 | Revokes that the client refused unsent; grants that failed | 120,469; 0 | 0; 0 |
 
 There was no election. With further changes to the log (d97cc33f), bursts were accepted in 476 / 1,037 and complete in 731 / 1,200. **The aim of 800 ms was missed.** The run of 75cbe4a0 at 25,000 a second had two overloaded machines of hosts, which delayed receipts and not acceptances.
+**Release 0.6.0 also carried 25,000 a second** when it was run later on these machines, in 240 / 366 with nothing failed. So that rate is no gain over it: these runs differ as much by the machines' speed at the time as by the build.
 
 ## What stands in the way
 Most likely the leader's processors do. These are microseconds of CPU for each revoke of a burst of 40,000, once warm. Five nodes, three hosts, the delays and the caller shared six cores, so the times in the last column only rank the ways in.
@@ -71,7 +72,7 @@ A grouped revoke costs the leader 12 µs to read its row and its key, 9 on the c
 A batch has one key, which is most of why it costs a third. The client cannot turn single revokes into one, since a caller may repeat any of them by its own key. **So a breach is best sent as batches,** which is what the command does.
 
 The API's profile is flat: a fifth builds receipts, a seventh parses, and an eighth each hands over to the log and announces. Halving all of that would save the leader a twentieth, so I left it. The client's loop is on another machine, and was a third busy.
-Acceptances already pass receipts [at both ends](gathering-revokes.md#acceptances-behind-receipts-again), and nothing there was changed. The Go and Python clients speak only to the sidecar, and send no revokes.
+The pacers that let acceptances pass receipts [at both ends](gathering-revokes.md#acceptances-behind-receipts-again) were not changed, and [are not always enough](#after-an-election). The Go and Python clients speak only to the sidecar, and send no revokes.
 
 ## The command
 `revoke --file` took 9.7 s for 40,000 rows on those six cores, with 15,000 rows done after 2.8 s. Most of the rest came after the last revoke: it looked for overlapping scopes 100 rows at a time, in 100 round trips. With 480 at a time the run took 5.5 s.
@@ -90,3 +91,11 @@ A new leader's windows start again: 2,048 revokes as before, but 256 grouped gra
 
 In one national run of the first version, the leader's region was lost at the peak. The slowest receipt took 5,193 ms, the slowest acceptance 948, and no grant failed. The targets are 5,500 and 1,000, and release 0.6.0 had taken 5,570 and 832 on other machines, where most grants failed.
 For ten seconds the cold leader's receipts still left 0.3 s or more after their seals, and 2.9 s at p99. I did not find whether the history's writer or the API's loop was behind.
+
+**A second run (289e8910) missed the target for acceptance.** Its slowest receipt took 5,260 ms and no grant failed, but acceptances took up to 2,238. The election itself cost 688. The worst came three seconds after the fence wait had ended, and 50,000 receipts had fallen due together.
+
+- The leader refused nothing, and by its own clock no acceptance took over 578 ms. So most of the time passed in the client's queue, or between the two.
+- Its receipts left in clumps, 15,000 within 0.2 s and then none for 0.7 s, twice over. Meanwhile the busiest node fell from 2.6 cores to 1.3. That is how a sender behaves whose stream is full.
+- So my guess is that acceptances stood behind megabytes of receipts, each of which names the lost hosts. The node paces only by what it has yet to hand to its socket, and the client lets 8 MiB be on their way. While a round trip takes 0.7 s, a window of 2,048 carries 3,000 a second.
+
+I could not tell whether the client's loop or the path was slow, and changed nothing. The next things to try are a window of about 1 MiB for the call stream's replies, or a stream of their own for receipts. Time either against the slowest receipt.

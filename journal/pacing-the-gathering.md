@@ -20,7 +20,7 @@ That leaves 28 ms to gain, and a fifth of a receipt is 35. The windows did prove
 No message changed, and nothing that a summary says.
 
 ## Between machines
-Runs differ by more than these changes, so one build held seven variants, and the wall clock picked one for every 3 s in each process ([the patch](pacing-the-gathering.patch)).
+Runs differ by more than these changes, so one build held seven variants, and the wall clock picked one for every 3 s in each process ([the patch](pacing-the-gathering.patch), for 03b32b50).
 There were 2,016 hosts in three regions at the peak. Each variant had four or five turns in each of two runs. In the second, one machine with two of the west's feeders was stopped for 150 ms of each second.
 
 | Variant | A receipt, p50 / p99 in ms | From its acceptance, with the stops | Feeds a second to a host | Feeders' cores | Hosts' cores | The log's cores |
@@ -72,7 +72,7 @@ when its primary falls silent. That would have been time taken from leases, so t
 - **Every commit to every feeder.** A receipt waits for the last of eight feeders. With phases of their own that is nearly a whole interval, where one clock at the node costs half. It had the highest median in both runs, and 8 ms slower than the node's pace in the simulator.
 - **No window for a host.** It gained 3 to 6 ms in the simulator and nothing certain between machines, for a tenth to a fifth more packets.
 - **[Detours](detours.patch).** A node saw that one feeder was silent while most had answered, and fed its hosts on their spare links, or else asked their backups. With a feeder that stalls for 80 ms on average, the simulator's p99 fell from 277 to 238 ms by backups, and to 188 by spares.
-  Between machines it gained nothing, so it was withdrawn. I see two reasons, and tested neither. The stopped machine had two feeders, so some hosts' backups stood still with their primaries, and an agent reports to no spare.
+  Between machines it gained nothing, so it was withdrawn, and the patch is for 289e8910. I see two reasons, and tested neither. The stopped machine had two feeders, so some hosts' backups stood still with their primaries, and an agent reports to no spare.
   And only a quarter of the west's hosts had a spare on their own node, probably since a link that was once a backup stays on a far one.
 - **No backups while most hosts are late.** Alone it did not prevent the collapse, and with the longer patience it changed little.
 

@@ -5,7 +5,7 @@ The leader admitted requests against seven budgets of weight and two reserves, a
 of delay. Distance alone became refusals. On one machine the same budgets were too wide: [a modest caller](a-modest-caller.md) waited behind all 4,096 revokes of a busy one.
 
 ## What was chosen
-Every request queues at the leader, in a line for its caller, its kind and its size. The lines take turns by weight, and grants and reads are charged double. A request is refused only after a second in the queue, or if its
+Every request queues at the leader, in a line for its caller, its kind and its size. Revokes get twice the weight of all other kinds together, and within each of the two the lines take turns by weight. A request is refused only after a second in the queue, or if its
 line has used its share of 96 MiB.
 
 The log takes **as much work as the core could apply during one commit, and 15 ms more.** That is a product of rate and delay, and neither factor is fed back from the queue.
@@ -15,7 +15,7 @@ The log takes **as much work as the core could apply during one commit, and 15 m
 - A line with under 64 items in flight does not wait, which is the modest caller. One batch can always enter.
 - A line that has been alone for a second gets 60 ms in place of 15, so that bulk loads keep their depth.
 
-Work on large rows had a budget of its own, and now only weighs more.
+A lone bulk load now has five batches ahead of a revoke where it had four, if the core applies them in 60 ms. Work on large rows had a budget of its own, and now only weighs more.
 
 ## What was not
 These were worked through on paper, and none was built.
@@ -29,6 +29,9 @@ These were worked through on paper, and none was built.
 The window does not see a bottleneck outside the core, such as the history's disk. Then up to 60,000 items wait in the log, much as before.
 
 Raft itself may now have 1 MiB of small appends out to a follower, in place of 256 KiB, which is a burst's worth at 100 ms. That was not measured by itself.
+
+At first all lines took turns alike, with grants charged double. A reviewer, which was a model, showed that one revoking token beside ten that flooded grants and lookups then got an eleventh of the log, and that many modest
+lines could fill the window. That broke the promise that revokes come first. So revokes have their own share, memory and part of the window, and batches of grants let theirs pass for half a second. The national runs below came before that.
 
 ## Three things that the queue made necessary
 - A token can be withdrawn while its request waits, so the leader checks it again on the way out of the queue. Batches had lacked that.

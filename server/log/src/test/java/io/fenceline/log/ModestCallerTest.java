@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
@@ -22,6 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a caller with one request waits behind, while others are at their limits. */
 class ModestCallerTest extends OnOneNode {
   private static final Request BATCH = batch(1_000);
+
+  /** It would take twice its time alone if it waited for no more than one full entry. */
+  @Test
+  @KnownBug(name = "busy-callers-slow-others", failsWith = "the revokes that it waits behind")
+  void itWaitsBehindFewOfAnothersSingleRevokes() {
+    assertThat(revokesAheadOfOne(flood(4_096, revoking("", OTHER))))
+        .as("the revokes that it waits behind")
+        .isLessThanOrEqualTo(320);
+  }
 
   /** Its seal waits as long again, and the aim for both is 250 ms. */
   @ParameterizedTest

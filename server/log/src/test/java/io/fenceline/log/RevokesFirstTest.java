@@ -10,6 +10,8 @@ import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Target;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +57,7 @@ class RevokesFirstTest extends OnOneNode {
   }
 
   @Test
-  void inABacklogRevokesGetTwiceTheWeightOfGrants() {
+  void inABacklogRevokesGetAtLeastTwiceTheWeightOfGrantsWhichGetSome() {
     node.commits = false;
     Stream.generate(() -> node.offer("filler", revoking("", OTHER))).limit(1_000).forEach(_ -> {});
     List<CompletableFuture<Reply>> grants =
@@ -67,7 +69,7 @@ class RevokesFirstTest extends OnOneNode {
 
     long last = indexOf(revokes.getLast());
     assertThat(grants.stream().filter(grant -> indexOf(grant) < last).count())
-        .isBetween(1_400L, 1_600L);
+        .isBetween(750L, 1_500L);
   }
 
   @ParameterizedTest
@@ -115,6 +117,91 @@ class RevokesFirstTest extends OnOneNode {
     assertThat(batches.getFirst().resultNow().hasAnswer()).isTrue();
     assertThat(batches.getLast().resultNow().getRejection().getKind())
         .isEqualTo(Rejection.Kind.KIND_WITHDRAWN);
+  }
+
+  @Test
+  void aBatchOfGrantsGoesAfterBatchesOfRevokesThatCameLater() {
+    node.revoke(OTHER);
+    CompletableFuture<Reply> grants = node.offer(granting(Collections.nCopies(1_000, LABS)));
+    List<CompletableFuture<Reply>> batches = offerBatches(8);
+    node.pass(1);
+
+    assertThat(batches).allMatch(batch -> indexOf(batch) < indexOf(grants));
+  }
+
+  @Test
+  void butItIsNotShutOutByABulkRevokeThatGoesOn() {
+    node.commitNanos = 100_000_000;
+    CompletableFuture<Reply> grants = node.offer(granting(Collections.nCopies(1_000, LABS)));
+    List<CompletableFuture<Reply>> batches = List.of();
+    for (int i = 0; i < 12 && !grants.isDone(); i++) {
+      batches = offerBatches(8);
+      node.pass(100);
+    }
+
+    assertThat(grants.resultNow().hasAnswer()).isTrue();
+    assertThat(batches.getLast()).isNotDone();
+  }
+
+  /** The log can take 3,000 of the revokes in a second only if they get most of it. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 60})
+  void manyTokensThatFloodGrantsAndLookupsAreRefusedBeforeOneThatRevokes(int tokens) {
+    node.nanosPerRevoke = 150_000;
+    node.commitNanos = 5_000_000;
+    Request lookup = Request.newBuilder().setLookup(ONE).build();
+    List<CompletableFuture<Reply>> others = new ArrayList<>();
+    for (int i = 0; i < 30_000; i++) {
+      others.add(node.offer("busy" + i % tokens, granting(NOTES, 0)));
+      others.add(node.offer("busy" + i % tokens, lookup));
+    }
+    List<CompletableFuture<Reply>> revokes =
+        Stream.generate(() -> node.offer(revoking("", OTHER))).limit(3_000).toList();
+    while (!revokes.getLast().isDone()) {
+      node.pass(1);
+    }
+    node.standStill(Duration.ofSeconds(1));
+    node.pass(50);
+
+    assertThat(revokes).allMatch(reply -> reply.resultNow().hasAnswer());
+    assertThat(others).anyMatch(reply -> reply.resultNow().hasRejection());
+  }
+
+  @Test
+  void modestLinesThatFillTheWindowLeaveRevokesTheirPartOfIt() {
+    node.commits = false;
+    for (int i = 0; i < 2_000; i++) {
+      var _ = node.offer("modest" + i, granting(NOTES, 0));
+    }
+    List<CompletableFuture<Reply>> revokes =
+        Stream.generate(() -> node.offer(revoking("", OTHER))).limit(90).toList();
+    node.pass(1_100);
+    node.commits = true;
+    node.pass(20);
+
+    assertThat(revokes).allMatch(reply -> reply.resultNow().hasAnswer());
+  }
+
+  @Test
+  void revokesHaveRoomWhenGrantsDoNot() {
+    List<CompletableFuture<Reply>> batches = offerBatches(6);
+    for (int token = 0; token < 20; token++) {
+      String name = "busy" + token;
+      CompletableFuture<Reply> refused =
+          Stream.generate(() -> node.offer(name, granting(NOTES, 0)))
+              .filter(CompletableFuture::isDone)
+              .findFirst()
+              .orElseThrow();
+      assertThat(refused.resultNow().getRejection().getKind())
+          .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+    }
+
+    List<CompletableFuture<Reply>> singles =
+        Stream.generate(() -> node.offer(revoking("", OTHER))).limit(1_000).toList();
+    node.pass(50);
+
+    assertThat(singles).allMatch(single -> single.resultNow().hasAnswer());
+    assertThat(indexOf(singles.getFirst())).isLessThan(indexOf(batches.getLast()));
   }
 
   @Test

@@ -16,6 +16,7 @@ final class InFlight {
   private int count;
   private int revokesWeight;
   private long nanos;
+  private long revokesNanos;
 
   int count() {
     return count;
@@ -37,6 +38,10 @@ final class InFlight {
     return nanos;
   }
 
+  long revokesNanos() {
+    return revokesNanos;
+  }
+
   long nanosFor(PendingRequest pending) {
     return costOf(pending).nanosFor(pending.weight());
   }
@@ -49,12 +54,14 @@ final class InFlight {
     lineWeights.add(line, pending.weight());
     revokesWeight += revokes;
     nanos += expectedNanos;
+    revokesNanos += revokes > 0 ? expectedNanos : 0;
     return tookNanos -> {
       count--;
       checkState(count >= 0, "a request was settled twice");
       lineWeights.remove(line, pending.weight());
       revokesWeight -= revokes;
       nanos -= expectedNanos;
+      revokesNanos -= revokes > 0 ? expectedNanos : 0;
       if (tookNanos != Intake.UNTIMED) {
         costOf(pending).took(pending.weight(), tookNanos);
       }

@@ -51,6 +51,9 @@ public final class Intake {
   /** A line with less than this in flight does not wait for the window. */
   private static final int MODEST_WEIGHT = 64;
 
+  /** A batch of grants or reads lets batches of revokes pass for so long, and then has its turn. */
+  private static final long YIELDING_NANOS = MILLISECONDS.toNanos(500);
+
   /** Asking whether the hosts keep up reads the state of each. */
   private static final long HOSTS_RETRY_NANOS = MILLISECONDS.toNanos(10);
 
@@ -108,10 +111,10 @@ public final class Intake {
     }
     if (!(pending.isLarge() ? waitingBatches : waitingSmall).offer(pending, line)) {
       refuse(pending);
-    } else if (pending.isLarge()) {
-      admitBatches(nowNanos);
-    } else {
+    } else if (!pending.isLarge()) {
       admitSmall(nowNanos);
+    } else if (waitsForHosts(pending)) {
+      admitBatches(nowNanos, false);
     }
   }
 
@@ -124,7 +127,7 @@ public final class Intake {
     waitingSmall.dropStale(nowNanos).forEach(this::refuse);
     waitingBatches.dropStale(nowNanos).forEach(this::refuse);
     admitSmall(nowNanos);
-    admitBatches(nowNanos);
+    admitBatches(nowNanos, true);
   }
 
   private void admitSmall(long nowNanos) {
@@ -136,15 +139,27 @@ public final class Intake {
   }
 
   private boolean smallFits(Waiting each, long windowNanos) {
+    // Modest lines can fill the window between them, and must not take the revokes' part of it.
+    if (each.pending().kind() == Kind.REVOKE
+        && 3 * small.revokesNanos() < 2 * windowNanos
+        && 3 * small.revokesWeight() < 2 * MOST_WEIGHT) {
+      return true;
+    }
     return small.weightOf(each.line()) < MODEST_WEIGHT
         ? small.nanos() < 2 * WIDEST_NANOS && small.weight() < 2 * MOST_WEIGHT
         : small.nanos() < windowNanos && small.weight() < MOST_WEIGHT;
   }
 
-  private void admitBatches(long nowNanos) {
+  /** Other kinds wait for the step, so that the revokes which have come with them go first. */
+  private void admitBatches(long nowNanos, boolean allKinds) {
     while (true) {
       boolean mayAskHosts = nowNanos - askHostsNanos >= 0;
-      Waiting next = waitingBatches.next(each -> mayAskHosts || !waitsForHosts(each.pending()));
+      boolean revokesWait = mayAskHosts && waitingBatches.hasRevokes();
+      Waiting next =
+          waitingBatches.next(each ->
+              waitsForHosts(each.pending())
+                  ? mayAskHosts
+                  : allKinds && !(revokesWait && yields(each.pending(), nowNanos)));
       if (next == null || !batchFits(next.pending(), nowNanos)) {
         hostsLag &= !mayAskHosts;
         return;
@@ -159,6 +174,10 @@ public final class Intake {
       waitingBatches.take(next);
       log.admit(next.pending(), batches.add(next.pending(), next.line()));
     }
+  }
+
+  private static boolean yields(PendingRequest batch, long nowNanos) {
+    return batch.kind() != Kind.OTHER && nowNanos - batch.sinceNanos() < YIELDING_NANOS;
   }
 
   /** A second one is worth more than the window, since it commits while the first is applied. */

@@ -18,17 +18,10 @@ public record PendingRequest(Call call, int weight, Consumer<Reply> reply, long 
   /** Kinds wait apart, and are timed apart. */
   enum Kind {
     /** Whatever the hosts must hear of. */
-    REVOKE(1),
-    GRANT(2),
-    READ(2),
-    OTHER(1);
-
-    /** In a backlog, a kind that is charged twice as much gets half as much. */
-    final int charge;
-
-    Kind(int charge) {
-      this.charge = charge;
-    }
+    REVOKE,
+    GRANT,
+    READ,
+    OTHER
   }
 
   public Request request() {

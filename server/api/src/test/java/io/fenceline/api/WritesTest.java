@@ -459,6 +459,18 @@ class WritesTest {
     }
   }
 
+  @Test
+  @KnownBug(name = "future-epoch-grants-after-revoke", failsWith = "the copy of a refused request")
+  void aCopyOfARequestThatGuessedAnEpochUndoesNoRevoke() {
+    must("POST /v1/holds/lift {'hold':HOLD}");
+    assertThat(sendWithoutKey(GRANT_AGAIN).status()).isEqualTo(409);
+    must(REVOKE);
+
+    assertThat(sendWithoutKey(GRANT_AGAIN).status())
+        .as("the copy of a refused request")
+        .isEqualTo(409);
+  }
+
   private List<Object> state() {
     Server node = requireNonNull(cluster.servers.get("n1"));
     List<Object> state = new ArrayList<>();

@@ -34,6 +34,9 @@ These are cores in the storm's first 5 s, between machines, with 2,016 hosts. Th
 
 No guard stopped at the storm's start in those runs. **That proves less than it seems:** none stopped in 75cbe4a0 or 0.6.0 either, once two sick machines had been replaced.
 
+With 10,000 hosts and 48 feeders, one run each, the storm's start stopped 2,917 guards in 0.6.0, most of them in the far region, and 42 in e10d37cc, which lacked these changes.
+Those 42 were all in one process of 238 agents, whose collector paused for 600 ms during the run. That size has not run with these changes.
+
 ## What is missed
 The first second's slowest receipt took 866, 1,050 and 753 ms in three runs, against about 330, 250 and 250 later, so the aim of twice is missed. In the leader's traces of the first two, nine hosts in ten had stopped after 126 to 178 ms, and the last after 600 to 631.
 Those last were in the east, where one machine lost 57% of its time to other tenants. So what is left seems to be the agent's first feed, which still links its code then. The benchmark's client is cold too.

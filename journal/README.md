@@ -66,6 +66,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [after-an-election](after-an-election.md): A new leader gets the oldest revokes first, and the hosts of a paused one leave it at once.
 - [a-billion-grants](a-billion-grants.md): What grew with the size of the state, and what a start, a new host and midnight cost now.
 - [limits-by-bytes](limits-by-bytes.md): What a node holds is bounded in bytes, and each kind of request is weighed.
+- [a-window-that-follows-the-commit](a-window-that-follows-the-commit.md): Requests queue at the leader by caller and kind, so distance causes no refusal.
+- [the-logs-processor-time](the-logs-processor-time.md): The log's CPU has no hot spot, and a long path no longer counts as a lossy one.
 
 ## The API, the client and the command
 
@@ -94,6 +96,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [console-truth](console-truth.md): The console draws everything from one status, and shows its age.
 - [grant-status](grant-status.md): The node works out why a grant is stopped and since when, for the console and the command alike.
 - [authorising-writes](authorising-writes.md): The leader authorises a write when it orders it.
+- [windows-by-rate-and-delay](windows-by-rate-and-delay.md): The client's windows grow with the delay. A wider one filled the leader and cost an election.
+- [joined-grants](joined-grants.md): The client joins single grants and lookups that wait.
 
 ## Receipt latency
 
@@ -134,6 +138,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [election-bursts](election-bursts.md): Agents stay with their node through an election.
 - [feeding-a-site](feeding-a-site.md): Hosts are fed from their own site, distant links cost three round trips, and hosts without feeders queue at the log.
 - [leases-by-any-path](leases-by-any-path.md): A host keeps its lease while any path could bring one.
+- [pacing-the-gathering](pacing-the-gathering.md): Seven ways to pace rounds could not be told apart between machines.
+- [a-storm-meets-a-quiet-fleet](a-storm-meets-a-quiet-fleet.md): What is cold when a storm begins, and how a node rehearses it.
 
 ## The agent and the guard
 
@@ -254,6 +260,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [one-suite](one-suite.md): One suite covers the main job, and the fleet benchmark meets stalls, departures and ends.
 - [releasing-0.6.0](releasing-0.6.0.md): A review of the last changed tests, the README's commands in three places, and the data of seven earlier builds.
 - [first-fixes-of-0.6.1](first-fixes-of-0.6.1.md): What five testers found and what held, what the first fixes cost, and what nobody has tried.
+- [settled-disagreements](settled-disagreements.md): Ten places where the manual disagreed with itself.
 
 ## Measurements
 
@@ -268,6 +275,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [upgrade-to-0.6.0](upgrade-to-0.6.0.md): A cluster of 04dc6709 was upgraded node by node under load, with no violation.
 - [outside-check-0.6.0](outside-check-0.6.0.md): An outside record of 0.6.0 under faults, and what it did not cover.
 - [national-run](national-run.md): The national size on one build: fifteen minutes at the peak, a lost region, and 10,000 hosts.
+- [speed-at-the-limits](speed-at-the-limits.md): Where the time goes in three regions, for even traffic and for bursts, in turns with 0.6.0.
 
 ## Old names
 

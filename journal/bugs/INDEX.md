@@ -49,7 +49,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A grant stayed held once the second cause of its hold had vanished](vanished-second-cause-stays-held.md)
 - [Verify misses a table behind a view](verify-misses-table-behind-view.md)
 - **Open:** [A deletion that no export shows leaves its grant live](deleted-last-consent-stays-live.md)
-- **Open:** [A report of erasure needs the first era](erasure-report-needs-first-era.md)
+- [A report of erasure needed the first era](erasure-report-needs-first-era.md)
 - [An export that ran during a replacement revoked the grant](export-under-way-revokes-replaced-grant.md)
 - [The gateway refused three kinds of valid token](gateway-refuses-valid-tokens.md)
 - [A new node raised the alert about apps](new-node-raises-apps-alert.md)
@@ -202,7 +202,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [`verify()` and the purger undid the pool's schema](start-up-undoes-schema-of-pool.md)
 - [A stateless session stored text without its source's ticket](stateless-update-drops-tickets.md)
 - [A table whose keys were only on its partitions was not purged](table-without-key-is-not-purged.md)
-- [The test kit and an embedded agent did not start beside the AWS SDK](testkit-breaks-beside-aws-sdk.md)
+- **Open:** [The test kit and an embedded agent did not start beside the AWS SDK](testkit-breaks-beside-aws-sdk.md)
 - [`TMOUT` killed valid children](tmout-kills-valid-child.md)
 - [An upsert copied the value that it replaced, without its tickets](upsert-copies-old-value-without-its-tickets.md)
 - [A WebSocket lost its upgrade](websocket-handshake-is-broken.md)
@@ -214,7 +214,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [`login` printed no address](login-prints-no-address.md)
 - [The long form of a token's type was refused](long-form-of-token-type-is-refused.md)
 - [A new key without a new id was refused](new-key-without-new-kid-is-refused.md)
-- **Open:** [A push dials only its receiver's first address](push-never-tries-second-address.md)
+- [A push dialled only its receiver's first address](push-never-tries-second-address.md)
 - [A list that the console saved twice did not verify](second-save-is-renamed.md)
 - [A Valkey failover was not taken for a restore](valkey-failover-is-not-noticed.md)
 
@@ -257,8 +257,8 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [An exporter's fast clock made an old export pass for a new one](fast-exporter-revokes-replaced-grant.md)
 - [One fast host made a newer denial pass for an older one](fast-host-clock-drops-denial.md)
 - [One fast host hid a retired store from a signed report](fast-host-clock-hides-retired-store.md)
-- **Open:** [One fast host makes a store overdue late](fast-host-clock-puts-erasure-off.md)
-- **Open:** [One fast host makes the loader refuse a newer permit](fast-host-clock-refuses-newer-permit.md)
+- [One fast host made a store overdue late](fast-host-clock-puts-erasure-off.md)
+- [One fast host made the loader refuse a newer permit](fast-host-clock-refuses-newer-permit.md)
 - [A slow server's No lost to the Yes before it](hapi-slow-clock-drops-denial.md)
 - [A clock that had been mended let a grant outlive its end](mended-clock-lets-grant-outlive-its-end.md)
 - **Open:** [A grant that an earlier release dated early keeps that date](old-grants-keep-an-early-date.md)
@@ -432,11 +432,12 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [An older export gave a withdrawn grant again](older-export-revives-withdrawn-grant.md)
 - [One new app was charged many times](one-new-app-is-charged-many-times.md)
 - [A rebooted host could not be resumed](rebooted-host-cannot-be-resumed.md)
+- **Open:** [A grant request that guessed an epoch can act after a revoke](future-epoch-grants-after-revoke.md)
 
 ## Two steps were taken for one
 
-- **Open:** [A withdrawal whose commit fails in HAPI still revokes](failed-commit-still-revokes.md)
-- **Open:** [Withdrawing a running node locked sound hosts out](withdrawn-node-locks-hosts-out.md)
+- [A withdrawal whose commit fails in HAPI still revokes](failed-commit-still-revokes.md)
+- [Withdrawing a running node locked sound hosts out](withdrawn-node-locks-hosts-out.md)
 - [A backup loses a roll call if its node takes a snapshot meanwhile](backup-across-snapshot-drops-roll-call.md)
 - [A backup drops pending roll calls](backup-drops-roll-calls.md)
 - [A busy witness cosigned no large bundle](busy-witness-cosigns-no-bundle.md)
@@ -609,6 +610,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [After a restore, a report said that all stores had erased](restore-forgets-store-and-says-all-erased.md)
 - [A bar came back from evidence as a plain hold](restored-bar-is-only-a-hold.md)
 - [A restore dropped a survivor's last settings in silence](survivor-restore-drops-settings-in-silence.md)
+- **Open:** [A store stays erased after a restore that its purger does not notice](unnoticed-restore-stays-erased.md)
 
 ## An earlier release was forgotten
 
@@ -626,7 +628,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [An upgraded table kept its revoked rows, and nothing said so twice](upgraded-table-is-not-purged.md)
 - [Wrong clocks ended grants early until the fleet was declared upgraded](wrong-clocks-end-grants-before-upgrade.md)
 - **Open:** [Going back by a backup started no node](going-back-starts-no-node.md)
-- **Open:** [A change of an issuer that has no key can come late](keyless-issuer-change-can-come-late.md)
+- [A trust of an issuer that had no key could come late](keyless-issuer-change-can-come-late.md)
 - [The lead bounced during an upgrade](lead-bounces-during-upgrade.md)
 - [A caller of 0.5.1 never renews a confined token](older-client-never-renews-confined-token.md)
 - [An upgraded node showed a lifted hold as open](upgraded-node-shows-lifted-hold-as-open.md)
@@ -712,12 +714,12 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [An XML writer sent a revoked patient's attributes with the next patient](xml-attributes-leave-with-next-patient.md)
 - [A zip entry's comment reached the file after its receipt](zip-comment-lands-after-receipt.md)
 - [The manual's settings for nginx delivered after the receipt](manuals-nginx-delivers-after-receipt.md)
-- **Open:** [A spare copy does not check its topic's timestamp rule](spare-copy-skips-timestamp-rule.md)
+- [A spare copy did not check its topic's timestamp rule](spare-copy-skips-timestamp-rule.md)
 
 ## Tickets did not follow the data
 
 - [A request did not hear of its task's task](nested-task-is-lost-to-its-request.md)
-- **Open:** [A refused task's future never completed behind a wrapping executor](wrapped-future-never-completes.md)
+- [A refused task's future never completed behind a wrapping executor](wrapped-future-never-completes.md)
 - **Open:** [A task that a library wraps had no permit](wrapped-task-is-refused.md)
 - [A task from `Executors.callable` had no permit](adapted-task-is-refused.md)
 - [An asynchronous method had no tickets on an executor that is no bean](async-method-loses-tickets.md)
@@ -787,14 +789,16 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [Parts of one transaction saved each other's tickets](work-in-transaction-saves-wrong-tickets.md)
 - [A job gained the ticket of a stage that its sender had set off](completers-job-dies-with-other-patient.md)
 - [A future that a task returned lost its completer's tickets](composed-future-loses-completers-tickets.md)
-- **Open:** [A later effect omits the ticket of an earlier one's data](later-effect-omits-earlier-ticket.md)
+- [A later effect omitted the ticket of an earlier one's value](later-effect-omits-earlier-ticket.md)
 - [A task did not hear of what its own task had read](outer-task-misses-inner-tasks-read.md)
 - [A response outlived what the stage of its task had read](response-outlives-stage-of-its-task.md)
-- **Open:** [Open in part: the result of another work's task has no tickets](shared-task-result-loses-its-tickets.md)
+- [The result of another work's task had no tickets](shared-task-result-loses-its-tickets.md)
 - [A stage filled a cache without its own work's tickets](stage-caches-without-its-tickets.md)
 - [A stage tied a row to its reader](stage-ties-row-to-its-reader.md)
 - [A plain task's row lacked the ticket of an earlier effect](task-drops-ticket-of-earlier-effect.md)
 - [A write outlived the ticket of an earlier effect](write-outlives-earlier-effect.md)
+- [An effect's stage missed the tickets of its value](effects-stage-misses-its-values-tickets.md)
+- [A plain task's part missed what its own task had fetched](workers-part-misses-its-tasks-effect.md)
 
 ## One patient's refusal damaged what others shared
 
@@ -900,11 +904,14 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [Dead ends stopped all work while the time was in doubt](dead-ends-in-doubt-stop-all-work.md)
 - [A host half a second away got no lease](host-half-a-second-behind-gets-no-lease.md)
 - [Paused feeders cost far hosts their leases](paused-feeders-cost-far-hosts-their-leases.md)
-- **Open:** [A plain write can outlast its note](plain-write-outlasts-its-note.md)
+- [A plain write could outlast its note](plain-write-outlasts-its-note.md)
 - [The ends of a revoked app stopped all work](revoked-apps-ends-stop-all-work.md)
 - [A slow host hid the others, even once it was set aside](set-aside-host-still-delays-receipts.md)
 - [A closing guard withheld a short job's only line](short-jobs-line-is-withheld.md)
 - [Slow feeders cost every lease](slow-feeders-cost-every-lease.md)
+- [An address that accepted connections and served nothing won every dial](deaf-address-wins-every-dial.md)
+- [A delay at one node, or of the log, moved a whole fleet at once](late-leases-move-a-whole-fleet.md)
+- **Open:** [A leader on a slow machine keeps the lead](slow-leader-keeps-the-lead.md)
 
 ## A resource had no limit, or no shares
 
@@ -959,13 +966,18 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A shared cache failed if its key was an entity](valkey-cache-fails-on-entity-key.md)
 - [Withdrawals fill the settings for good](withdrawals-fill-up.md)
 - [A confined token used up a patient's holds](confined-token-uses-up-a-patients-holds.md)
-- **Open:** [One client trails the peak at long delays](grants-trail-at-long-delays.md)
+- [One client trailed the peak at long delays](grants-trail-at-long-delays.md)
 - [Lifting many holds stopped the log](lifting-holds-stops-the-log.md)
 - [Listing holds unseated the leader](listing-holds-unseats-the-leader.md)
-- **Open:** [A new leader renews a token's allowance of apps](new-leader-renews-the-apps-quota.md)
+- [A new leader renewed a token's allowance of apps](new-leader-renews-the-apps-quota.md)
 - [Nothing warned when the inodes ran out](no-warning-when-inodes-run-out.md)
 - [One reader of the stream killed the log](one-reader-of-stream-kills-the-log.md)
-- **Open:** [A history of wide positions is slow to read](wide-history-reads-slowly.md)
+- [A history of wide positions was slow to read](wide-history-reads-slowly.md)
+- **Open:** [Ended grants fill a patient's row for good](ended-grants-fill-a-patient.md)
+- [A feeder's full link cost its hosts their leases](full-link-costs-a-feeders-leases.md)
+- [A site with one busy node came back slowly from a cut-off](one-node-returns-its-site-slowly.md)
+- **Open:** [A mass of receipts holds up acceptances](receipts-hold-up-acceptances.md)
+- [Callers without a token could hold up every sign-in](strangers-hold-up-sign-ins.md)
 
 ## An answer said more, or less, than was known
 
@@ -1029,6 +1041,8 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [The log held grants for a doubt that its status did not show](status-hides-doubt.md)
 - [`time confirm` revoked more than it said](time-confirm-revokes-more-than-it-says.md)
 - [The verifiers passed an incomplete case](verifiers-pass-incomplete-case.md)
+- **Open:** [A shortened case passes as a range once its parts are renamed](renamed-parts-pass-as-a-range.md)
+- [A zip file that lacked its first or last part passed for the case](zip-without-an-end-passes-for-case.md)
 
 ## A rule was in one place, and not in its sibling
 
@@ -1067,6 +1081,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A restore locked the directory out of a running log](restore-locks-out-of-running-cluster.md)
 - [A person who was signed out finished a revoke](signed-out-person-finishes-a-revoke.md)
 - [A withdrawn token confirmed the time](withdrawn-token-confirms-the-time.md)
+- [A confined token could read the receipt of a stranger](confined-token-reads-strangers-receipt.md)
 
 ## A fix or a rule reached too far
 
@@ -1115,8 +1130,11 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [A fix let an old denial hold a newer grant](slow-host-clock-holds-newer-grant.md)
 - [A storm held up another token's grants](storm-holds-up-other-tokens-grants.md)
 - [A fix let a trickle of ends stop all leases](trickle-of-ends-stops-all-leases.md)
-- **Open:** [Open in part: a worker's jobs came under its starter's later reads](worker-dies-with-its-starters-later-read.md)
-- **Open:** [Open in part: a worker reads for the request that started it](worker-reads-for-its-starter.md)
+- [A worker's jobs came under its starter's later reads](worker-dies-with-its-starters-later-read.md)
+- [A worker read for the request that started it](worker-reads-for-its-starter.md)
+- [Two uses that the manual shows were refused](manuals-uses-were-refused.md)
+- [Followers rehearsed the lead in the first seconds of a storm](rehearsal-meets-the-first-storm.md)
+- **Open:** [A stage's effect stops its host's later rows](stages-effect-stops-its-host.md)
 
 ## The test was wrong
 
@@ -1149,7 +1167,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - **Open:** [The revoke of a large record breaks off a download](large-revoked-record-breaks-download.md)
 - **Open:** [A valid commit fails after a wait for the lock of NOTIFY](lock-wait-fails-valid-commit.md)
 - **Open:** [No backup holds a key ring](lost-ring-loses-values.md), as `backup-lacks-directory-and-rings`
-- **Open:** [A majority cannot elect a member that one of them has never met](majority-cannot-elect-a-newer-member.md)
+- [A majority cannot elect a member that one of them has never met](majority-cannot-elect-a-newer-member.md)
 - **Open:** [A reboot or a power cut beside a lost node stops the log](reboot-beside-a-loss-stops-the-log.md)
 - **Open:** [A revoked job that the broker removes is not reported](removed-revoked-job-is-not-reported.md)
 - **Open:** [A node that is resumed from an old image votes at once](restored-memory-skips-the-gate.md)

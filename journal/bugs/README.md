@@ -1,12 +1,12 @@
 # The bugs, by cause
 
-This folder has 1,084 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 1,102 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
 has checked them, and many bugs would fit two kinds, so the counts are rough.
 
-An entry is *open* if all or part of it is among the [known issues](../../README.md#known-issues), as 75
+An entry is *open* if all or part of it is among the [known issues](../../README.md#known-issues), as 65
 are. Another 11 are *limits* that the manual states. The others are closed. Entries are seldom updated, so where one
 calls itself open or fixed, the index is the later word. These known issues have no entry of their own:
 `tests-fail-now-and-then`.
@@ -16,32 +16,32 @@ It exits with 1 while its bug is there, and `CONTROL=1` leaves the trigger out.
 
 | Kind of mistake | Entries | Open |
 | --- | --- | --- |
-| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 83 | 1 |
-| [Tickets did not follow the data](#tickets-did-not-follow-the-data) | 79 | 4 |
+| [Something old or repeated acted as new](#something-old-or-repeated-acted-as-new) | 84 | 2 |
+| [Tickets did not follow the data](#tickets-did-not-follow-the-data) | 81 | 1 |
 | [An outside system behaved otherwise than assumed](#an-outside-system-behaved-otherwise-than-assumed) | 66 | 2 |
-| [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 58 | 11 |
-| [Two steps were taken for one](#two-steps-were-taken-for-one) | 59 | 3 |
-| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 60 | 2 |
+| [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 63 | 10 |
+| [Two steps were taken for one](#two-steps-were-taken-for-one) | 59 | 1 |
+| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 62 | 3 |
 | [A job counted as done, or as failed, too soon](#a-job-counted-as-done-or-as-failed-too-soon) | 45 | 1 |
-| [A wait had no limit, or watched the wrong thing](#a-wait-had-no-limit-or-watched-the-wrong-thing) | 54 | 1 |
+| [A wait had no limit, or watched the wrong thing](#a-wait-had-no-limit-or-watched-the-wrong-thing) | 57 | 1 |
 | [What was remembered had gone stale, or was forgotten](#what-was-remembered-had-gone-stale-or-was-forgotten) | 46 | 1 |
-| [Not known was taken for none](#not-known-was-taken-for-none) | 52 | 3 |
+| [Not known was taken for none](#not-known-was-taken-for-none) | 52 | 2 |
 | [There was a way round the check](#there-was-a-way-round-the-check) | 42 | 1 |
-| [A fix or a rule reached too far](#a-fix-or-a-rule-reached-too-far) | 47 | 3 |
+| [A fix or a rule reached too far](#a-fix-or-a-rule-reached-too-far) | 50 | 2 |
 | [A name was taken for the thing](#a-name-was-taken-for-the-thing) | 39 | 0 |
-| [Bytes outlived their permit](#bytes-outlived-their-permit) | 35 | 7 |
-| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 42 | 7 |
-| [A clock was trusted](#a-clock-was-trusted) | 49 | 4 |
+| [Bytes outlived their permit](#bytes-outlived-their-permit) | 35 | 6 |
+| [A restore or a recovery left a gap that other code ignored](#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored) | 43 | 8 |
+| [A clock was trusted](#a-clock-was-trusted) | 49 | 2 |
 | [A failure passed for success](#a-failure-passed-for-success) | 34 | 0 |
-| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 35 | 0 |
+| [A rule was in one place, and not in its sibling](#a-rule-was-in-one-place-and-not-in-its-sibling) | 36 | 0 |
 | [Text was read wrongly](#text-was-read-wrongly) | 32 | 0 |
-| [The design has a price](#the-design-has-a-price) | 26 | 18 |
+| [The design has a price](#the-design-has-a-price) | 26 | 17 |
 | [Stored bytes were trusted](#stored-bytes-were-trusted) | 22 | 0 |
 | [A doubt led to a step that cannot be undone](#a-doubt-led-to-a-step-that-cannot-be-undone) | 19 | 1 |
 | [The test was wrong](#the-test-was-wrong) | 15 | 1 |
 | [Someone was trusted too far](#someone-was-trusted-too-far) | 14 | 0 |
 | [One patient's refusal damaged what others shared](#one-patients-refusal-damaged-what-others-shared) | 13 | 0 |
-| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 18 | 4 |
+| [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 18 | 3 |
 
 ## What the code believed
 
@@ -139,7 +139,7 @@ belongs to one token, or that expires, does not make a whole file safe to repeat
 - [A late copy of a grant call undoes a later call](finished-grant-call-moves-end-again.md)
 - [A late copy of a grant closed a newer hold](late-grant-closes-newer-hold.md)
 - [A bulk revoke that was run again ended newer consents](finished-file-revokes-again.md)
-- [All 83](INDEX.md#something-old-or-repeated-acted-as-new)
+- [All 84](INDEX.md#something-old-or-repeated-acted-as-new)
 
 ### Two steps were taken for one
 
@@ -181,7 +181,7 @@ needs a test after a restore, after a recovery and after both. Make the gap a fa
 - [Consents gave a breached app its grants back after a restore](restore-brings-grants-back.md)
 - [A recovery after a restore revoked valid grants](recovery-after-restore-revokes-valid-grants.md)
 - [A corrected export held nothing for a break in the first of two gaps](second-confirm-misses-first-gap.md)
-- [All 42](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
+- [All 43](INDEX.md#a-restore-or-a-recovery-left-a-gap-that-other-code-ignored)
 
 ### An earlier release was forgotten
 
@@ -225,7 +225,7 @@ in [exactly one work](../one-work.md), and otherwise make the code say.
 - [A value that was taken from a future had no tickets](joined-future-loses-tickets.md)
 - [One patient's revoke deleted the rows of 49 others](bulk-update-ties-rows-to-one-patient.md)
 - [A dead letter quoted another patient](dead-letter-quotes-another-patient.md)
-- [All 79](INDEX.md#tickets-did-not-follow-the-data)
+- [All 81](INDEX.md#tickets-did-not-follow-the-data)
 
 ### One patient's refusal damaged what others shared
 
@@ -259,7 +259,7 @@ leases.
 - [A hung archive mount holds up revokes, and is not reported](hung-archive-stops-revoke-replies.md)
 - [One lost DNS packet costs a host its lease](lost-dns-answer-costs-lease.md)
 - [A leader that is blocked in a read keeps the lead](stalled-disk-keeps-the-lead.md)
-- [All 54](INDEX.md#a-wait-had-no-limit-or-watched-the-wrong-thing)
+- [All 57](INDEX.md#a-wait-had-no-limit-or-watched-the-wrong-thing)
 
 ### A resource had no limit, or no shares
 
@@ -269,7 +269,7 @@ and the sum as well as each part. Give [each caller a share](../callers-shares.m
 - [Long scopes that ended together stopped every node](long-scopes-ending-together-kill-every-node.md)
 - [Loads within the stated limits ended the sidecar](load-within-limits-ends-sidecar.md)
 - [One busy revoker shut out everyone's grants](one-revoker-shuts-out-all-grants.md)
-- [All 58](INDEX.md#a-resource-had-no-limit-or-no-shares)
+- [All 63](INDEX.md#a-resource-had-no-limit-or-no-shares)
 
 ### An answer said more, or less, than was known
 
@@ -279,7 +279,7 @@ A receipt, the console, the status or the manual worded a fact too strongly, or 
 - [A receipt said that nobody exported data while an observing component did](observing-receipt-says-stopped.md)
 - [A lifted hold's receipt said that work had stopped](lifted-hold-says-work-stopped.md)
 - [The console called a running case complete](running-case-looks-complete.md)
-- [All 60](INDEX.md#an-answer-said-more-or-less-than-was-known)
+- [All 62](INDEX.md#an-answer-said-more-or-less-than-was-known)
 
 ## How the work was done
 
@@ -291,7 +291,7 @@ every other caller that has the same need.
 - [A revoke under an older hold split the nodes' ledgers](revoke-under-older-hold-splits-ledgers.md)
 - [`recover confirm` freed a grant that its export denied](confirm-frees-denied-grant.md)
 - [`RandomAccessFile.writeBytes` ignored an abort](write-bytes-ignores-abort.md)
-- [All 35](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
+- [All 36](INDEX.md#a-rule-was-in-one-place-and-not-in-its-sibling)
 
 ### A fix or a rule reached too far
 
@@ -301,7 +301,7 @@ valid work that is nearest to the bug. Have someone else attack it.
 - [A hold on one app made HAPI drop a patient's No to the others](hapi-opt-out-fails-for-held-app.md)
 - [A repeated query read another tenant's table](repeated-read-answers-from-other-tenant.md)
 - [A service with a routing data source no longer started](valid-wiring-no-longer-starts.md)
-- [All 47](INDEX.md#a-fix-or-a-rule-reached-too-far)
+- [All 50](INDEX.md#a-fix-or-a-rule-reached-too-far)
 
 ### The test was wrong
 

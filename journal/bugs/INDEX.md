@@ -1043,6 +1043,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [The verifiers passed an incomplete case](verifiers-pass-incomplete-case.md)
 - **Open:** [A shortened case passes as a range once its parts are renamed](renamed-parts-pass-as-a-range.md)
 - [A zip file that lacked its first or last part passed for the case](zip-without-an-end-passes-for-case.md)
+- [Grants that had been applied were called refused](applied-grants-were-called-refused.md)
 
 ## A rule was in one place, and not in its sibling
 

@@ -1,6 +1,6 @@
 # The bugs, by cause
 
-This folder has 1,102 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 1,103 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
@@ -21,7 +21,7 @@ It exits with 1 while its bug is there, and `CONTROL=1` leaves the trigger out.
 | [An outside system behaved otherwise than assumed](#an-outside-system-behaved-otherwise-than-assumed) | 66 | 2 |
 | [A resource had no limit, or no shares](#a-resource-had-no-limit-or-no-shares) | 63 | 10 |
 | [Two steps were taken for one](#two-steps-were-taken-for-one) | 59 | 1 |
-| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 62 | 3 |
+| [An answer said more, or less, than was known](#an-answer-said-more-or-less-than-was-known) | 63 | 3 |
 | [A job counted as done, or as failed, too soon](#a-job-counted-as-done-or-as-failed-too-soon) | 45 | 1 |
 | [A wait had no limit, or watched the wrong thing](#a-wait-had-no-limit-or-watched-the-wrong-thing) | 57 | 1 |
 | [What was remembered had gone stale, or was forgotten](#what-was-remembered-had-gone-stale-or-was-forgotten) | 46 | 1 |
@@ -279,7 +279,7 @@ A receipt, the console, the status or the manual worded a fact too strongly, or 
 - [A receipt said that nobody exported data while an observing component did](observing-receipt-says-stopped.md)
 - [A lifted hold's receipt said that work had stopped](lifted-hold-says-work-stopped.md)
 - [The console called a running case complete](running-case-looks-complete.md)
-- [All 62](INDEX.md#an-answer-said-more-or-less-than-was-known)
+- [All 63](INDEX.md#an-answer-said-more-or-less-than-was-known)
 
 ## How the work was done
 

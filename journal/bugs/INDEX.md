@@ -1154,6 +1154,7 @@ it is a [known issue](../../README.md#known-issues), and **limit** that the manu
 - [Detached servers starved the tests beside them](test-jobs-share-one-session.md)
 - [The test kit left the write gate on for later tests](test-kit-leaves-gate-on.md)
 - [Tests that skipped in silence, or could not see a dead worker](tests-skip-in-silence.md)
+- [The black-box check once hung after its load](black-box-check-hung-once.md)
 
 ## The design has a price
 

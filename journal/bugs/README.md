@@ -1,6 +1,6 @@
 # The bugs, by cause
 
-This folder has 1,103 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
+This folder has 1,104 entries, each on one bug or on a few that were found together. This page sorts them into 26 kinds of
 mistake, and says what each kind taught. [The index](INDEX.md) lists every entry under its kind.
 
 **The labels are a model's.** It read each entry's title and the first lines of its cause, and gave it one kind. Nobody
@@ -38,7 +38,7 @@ It exits with 1 while its bug is there, and `CONTROL=1` leaves the trigger out.
 | [The design has a price](#the-design-has-a-price) | 26 | 17 |
 | [Stored bytes were trusted](#stored-bytes-were-trusted) | 22 | 0 |
 | [A doubt led to a step that cannot be undone](#a-doubt-led-to-a-step-that-cannot-be-undone) | 19 | 1 |
-| [The test was wrong](#the-test-was-wrong) | 15 | 1 |
+| [The test was wrong](#the-test-was-wrong) | 16 | 1 |
 | [Someone was trusted too far](#someone-was-trusted-too-far) | 14 | 0 |
 | [One patient's refusal damaged what others shared](#one-patients-refusal-damaged-what-others-shared) | 13 | 0 |
 | [An earlier release was forgotten](#an-earlier-release-was-forgotten) | 18 | 3 |
@@ -312,7 +312,7 @@ show that a test fails without its fix. Find the cause of each chance failure, s
 - [A test's server gets a port that an earlier case has declared](declared-port-is-reused-in-test.md)
 - [Tests took a slow sender for a full reader](slow-reader-is-not-yet-full.md)
 - [Tests that skipped in silence, or could not see a dead worker](tests-skip-in-silence.md)
-- [All 15](INDEX.md#the-test-was-wrong)
+- [All 16](INDEX.md#the-test-was-wrong)
 
 ### The design has a price
 

@@ -5,7 +5,6 @@ Started again after a power loss, it leaves out the steps whose time has passed.
 
 import argparse
 import signal
-import sys
 import time
 from pathlib import Path
 
@@ -42,8 +41,11 @@ def arguments() -> argparse.Namespace:
 
 
 def play(machine: Machine, steps: list[plan.Step], clock: Clock) -> None:
+    """Until SIGTERM, which is only noted: an exception from a handler can leave a Popen locked for good."""
+    signals: list[int] = []
+    signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
     steps = [step for step in steps if step.second >= clock.second()]
-    while True:
+    while not signals:
         while steps and steps[0].second <= clock.second():
             step = steps.pop(0)
             if step.who != plan.LEADER or machine.leads():
@@ -70,7 +72,6 @@ def main() -> None:
         machine = (StackHost if args.stacks else Host)(setting, args.components, args.sink, args.feeders)
     for step in steps:
         machine.check(step)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     try:
         play(machine, steps, clock)
     finally:

@@ -99,6 +99,10 @@ Each is one run, with the load starting on a fleet that had been quiet for a min
 
 No grant failed in any of these. Two runs at 25,000 a second did fail, of 75cbe4a0 and of the first wide window, with 120,469 and 40,188 revokes that the client refused. In the second the leader was 4% idle, so that rate is at the edge of these machines.
 
+## What it cost on one machine
+In three turns on a quiet machine of 32 cores, 5bbc6111 was no faster than 0cc82f9c, and perhaps slightly slower. With 200 agents its medians were 12.4 to 14.4 ms against 12.3 to 12.8, and **its log used 3.9 to 4.2 cores against 3.7 to 3.8.** A lone revoke's p99
+was higher in each turn, at 9 to 14 ms against 8 to 10. Neither was traced. Spring's shares held. The cases `regions`, `crowd`, `idle` and `wide`, etcd and a start of the whole log were not run.
+
 ## What stands in the way
 1. **The peak is within 1.4 times its limit.** Of the 37 ms that remain, 8 are the intake's beat, 7 the commit's and the seal's work, and 24 the west's round beyond its distance. A fifth off the median would need 146.
 2. **A burst is bound by the leader's processors,** and its profile has no hot spot. Its commit and its seal each take over twice their usual time while it lasts. No run had a leader with more cores, which would test this.
